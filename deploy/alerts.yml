@@ -130,6 +130,27 @@ groups:
         annotations:
           summary: The disk lacks the space for the rollups to grow, so events may be refused. Enlarge it, or drop a view.
 
+  - name: snaproll-sources
+    rules:
+      - alert: SnaprollSourceStopped
+        expr: max by (job, source) (snaproll_source_stopped) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: A source is stopped, so totals lack its changes. snaproll status has the cause; correct it, and run snaproll source resync.
+      - alert: SnaprollSourceLagging
+        expr: min by (job, source) (snaproll_source_lag_seconds unless (snaproll_source_stopped + snaproll_source_copying > 0)) > 60
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A source is over a minute behind, and its database retains the log meanwhile. snaproll status has any error.
+      - alert: SnaprollSourceRetainsLog
+        expr: max by (job, source) (snaproll_source_retained_log_bytes) > 10e9
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: A database retains over 10 GB of log for a source. Check its free disk space, and its long transactions.
+
   - name: snaproll-kafka
     rules:
       - alert: SnaprollKafkaPartitionStopped

@@ -192,6 +192,53 @@ paths:
                   position: { type: [string, "null"] }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/sources:
+    get:
+      operationId: listSources
+      summary: Lists the sources, with their state and lag.
+      responses:
+        "200":
+          description: The sources of the current schema.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sources]
+                properties:
+                  sources: { type: array, items: { $ref: "#/components/schemas/Source" } }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/sources/{name}/resync:
+    post:
+      operationId: resyncSource
+      summary: Starts a new copy of a source's tables, after which it streams.
+      x-example-refused: The source must exist.
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string }, example: shop }
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                absent_rows: { type: string, enum: [delete, keep], description: "What becomes of rows that the database lacks." }
+            example: { absent_rows: delete }
+      responses:
+        "204": { description: The request is in the lake. }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/sources/{name}/verification:
+    post:
+      operationId: verifySource
+      summary: Starts a comparison of every row with the database. GET /v1/sources reports its result.
+      x-example-refused: The source must be streaming.
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string }, example: shop }
+      responses:
+        "204": { description: The request is in the lake. }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/kafka/skips:
     post:
       operationId: skipKafkaRecords
@@ -792,6 +839,34 @@ components:
           type: array
           description: A sum can exceed 64 bits; parse numbers as big decimals.
           items: { type: array, items: { type: [string, number, boolean, "null"] } }
+    Source:
+      type: object
+      required: [name, state, error, lag_ms, retained_log_bytes, read_row_count, node_id, snapshot_id, resource_prefix, verification]
+      properties:
+        name: { type: string }
+        state: { type: string, enum: [copying, streaming, stopped] }
+        error: { type: [string, "null"], description: "Why it stopped, or why it makes no progress." }
+        lag_ms: { $ref: "#/components/schemas/Count" }
+        retained_log_bytes: { $ref: "#/components/schemas/Count" }
+        read_row_count: { $ref: "#/components/schemas/Count" }
+        node_id: { type: [string, "null"], description: "The node that reads it." }
+        snapshot_id: { $ref: "#/components/schemas/Count" }
+        resource_prefix: { type: string, description: "Begins the names of its slots and publication." }
+        verification:
+          type: [object, "null"]
+          required: [request_snapshot_id, result]
+          properties:
+            request_snapshot_id: { $ref: "#/components/schemas/Count" }
+            result:
+              type: [object, "null"]
+              required: [snapshot_id, row_count, kept_row_count, difference_count, differences, error]
+              properties:
+                snapshot_id: { $ref: "#/components/schemas/Count" }
+                row_count: { $ref: "#/components/schemas/Count" }
+                kept_row_count: { $ref: "#/components/schemas/Count" }
+                difference_count: { $ref: "#/components/schemas/Count" }
+                differences: { type: array, items: { type: string } }
+                error: { type: [string, "null"] }
     Status:
       type: object
       required: [lake_id, node_id, leader_id, upstream_id, committed_snapshot_id, visible_snapshot_id, oldest_retained_snapshot_id, last_verification, nodes, shards]
@@ -812,6 +887,16 @@ components:
             snapshot_id: { $ref: "#/components/schemas/Count" }
             difference_count: { $ref: "#/components/schemas/Count" }
             reported_at: { $ref: "#/components/schemas/Time" }
+        sources:
+          type: array
+          items:
+            type: object
+            required: [name, state, lag_ms, retained_log_bytes]
+            properties:
+              name: { type: string }
+              state: { type: string, enum: [copying, streaming, stopped] }
+              lag_ms: { $ref: "#/components/schemas/Count" }
+              retained_log_bytes: { $ref: "#/components/schemas/Count" }
         nodes:
           type: array
           items:

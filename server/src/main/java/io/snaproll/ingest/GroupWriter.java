@@ -58,7 +58,8 @@ final class GroupWriter {
                     requests.size(),
                     listKeys(requests),
                     requests.getFirst().cursorUpdates(),
-                    findOldestSchemaVersion(batchesByTable));
+                    findOldestSchemaVersion(batchesByTable),
+                    requests.getFirst().source());
             cluster.proposer().propose(baseSnapshotId, command, callback);
           }
         };

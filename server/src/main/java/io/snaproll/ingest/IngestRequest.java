@@ -1,6 +1,7 @@
 package io.snaproll.ingest;
 
 import io.snaproll.lake.CursorUpdate;
+import io.snaproll.lake.SourceCommit;
 import io.snaproll.schema.RowBatch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +18,13 @@ record IngestRequest(
     @Nullable String idempotencyKey,
     long bodyDigest,
     List<CursorUpdate> cursorUpdates,
+    @Nullable SourceCommit source,
     long rowCount,
     long sizeBytes,
     long submitMillis,
-    CompletableFuture<Long> result) {}
+    CompletableFuture<Long> result) {
+  /** Returns whether the log compares a position, and so may refuse the request's whole group. */
+  boolean hasPosition() {
+    return source != null || !cursorUpdates.isEmpty();
+  }
+}

@@ -5,6 +5,7 @@ import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.CursorUpdate;
 import io.snaproll.lake.Outcome;
+import io.snaproll.lake.SourceCommit;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.MemoryAccount;
 import io.snaproll.runtime.MemoryPool;
@@ -52,8 +53,8 @@ public final class IngestService {
 
     /** A request that moves cursors, or is beyond the limits, gets a group of its own. */
     boolean canAdd(IngestRequest request, long maxRowCount) {
-      return request.cursorUpdates().isEmpty()
-          && requests.getFirst().cursorUpdates().isEmpty()
+      return !request.hasPosition()
+          && !requests.getFirst().hasPosition()
           && rowCount + request.rowCount() <= Math.min(maxRowCount, MAX_GROUP_ROW_COUNT)
           && sizeBytes + request.sizeBytes() <= MAX_GROUP_BYTES;
     }
@@ -110,19 +111,31 @@ public final class IngestService {
    */
   public CompletableFuture<Long> submit(
       List<RowBatch> batches, @Nullable String idempotencyKey, long bodyDigest) {
-    return admit(batches, idempotencyKey, bodyDigest, List.of());
+    return admit(batches, idempotencyKey, bodyDigest, List.of(), null);
   }
 
   /** Commits {@code batches} and moves the cursors in one step, or fails with CONFLICT. */
   public CompletableFuture<Long> submit(List<RowBatch> batches, List<CursorUpdate> cursorUpdates) {
-    return admit(batches, null, 0, cursorUpdates);
+    return admit(batches, null, 0, cursorUpdates, null);
+  }
+
+  /** Commits rows of a source's tables, which accept no other, or fails with CONFLICT. */
+  public CompletableFuture<Long> submit(List<RowBatch> batches, SourceCommit source) {
+    return admit(batches, null, 0, List.of(), source);
   }
 
   private CompletableFuture<Long> admit(
       List<RowBatch> batches,
       @Nullable String idempotencyKey,
       long bodyDigest,
-      List<CursorUpdate> cursorUpdates) {
+      List<CursorUpdate> cursorUpdates,
+      @Nullable SourceCommit source) {
+    for (RowBatch batch : source == null ? batches : List.<RowBatch>of()) {
+      String refusal = cluster.state().getSources().findWriteRefusal(batch.table());
+      if (refusal != null) {
+        return CompletableFuture.failedFuture(RequestException.invalid(refusal));
+      }
+    }
     // The constant covers the arrays of one narrow table too.
     long overheadBytes =
         Math.max(
@@ -134,6 +147,7 @@ public final class IngestService {
             idempotencyKey,
             bodyDigest,
             cursorUpdates,
+            source,
             batches.stream().mapToLong(RowBatch::rowCount).sum(),
             batches.stream().mapToLong(RowBatch::estimateSizeBytes).sum() + overheadBytes,
             environment.monotonicMillis(),
@@ -293,7 +307,7 @@ public final class IngestService {
           request,
           ErrorCode.UNPROCESSABLE,
           "Idempotency-Key '" + request.idempotencyKey() + "' was used with a different body");
-    } else if (request.cursorUpdates().isEmpty() || isLargeLoadChunk(request)) {
+    } else if (!request.hasPosition() || isLargeLoadChunk(request)) {
       acknowledgements.addResult(
           request.result(), snapshotId, lag.getWindow().getAcknowledgementDelayMillis());
     } else {
@@ -303,6 +317,7 @@ public final class IngestService {
 
   private static boolean isLargeLoadChunk(IngestRequest request) {
     return request.rowCount() > MAX_SMALL_CHUNK_ROW_COUNT
+        && request.source() == null
         && request.cursorUpdates().getFirst().name().startsWith(CursorUpdate.LOAD_PREFIX);
   }
 

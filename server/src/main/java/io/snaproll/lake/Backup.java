@@ -83,6 +83,7 @@ public record Backup(LakeConfig config, Manifest manifest, List<String> derivedK
         manifest.schemaHistory(),
         manifest.erasures(),
         manifest.erasureParts(),
+        manifest.sources(),
         manifest.cursors(),
         manifest.loadHistory(),
         manifest.appliedProposals(),

@@ -2,6 +2,7 @@ package io.snaproll.lake;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.google.common.hash.Hashing;
@@ -51,6 +52,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.ReportErasedBuckets.class, name = "report_erased_buckets"),
   @JsonSubTypes.Type(value = Command.RewritePack.class, name = "rewrite_pack"),
   @JsonSubTypes.Type(value = Command.CompleteErasure.class, name = "complete_erasure"),
+  @JsonSubTypes.Type(value = Command.UpdateSource.class, name = "update_source"),
 })
 public sealed interface Command {
   /**
@@ -64,8 +66,18 @@ public sealed interface Command {
       int requestCount,
       List<KeyedRequest> keyedRequests,
       List<CursorUpdate> cursorUpdates,
-      int schemaVersion)
+      int schemaVersion,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SourceCommit source)
       implements Command {
+    public CommitEvents(
+        List<EventFile> files,
+        int requestCount,
+        List<KeyedRequest> keyedRequests,
+        List<CursorUpdate> cursorUpdates,
+        int schemaVersion) {
+      this(files, requestCount, keyedRequests, cursorUpdates, schemaVersion, null);
+    }
+
     public CommitEvents(List<EventFile> files, int requestCount, List<KeyedRequest> keyedRequests) {
       this(files, requestCount, keyedRequests, List.of(), 0);
     }
@@ -156,19 +168,33 @@ public sealed interface Command {
 
   /**
    * Applies {@code definition} if the schema is at {@code baseVersion}, for which it compiles.
-   * {@code views} is null in an entry of feature level 1.
+   * {@code views} is null in an entry of feature level 1, and {@code sources} if there is none.
    */
   record ChangeSchema(
       int baseVersion,
       SchemaDefinition definition,
       int backfillStepCount,
-      @Nullable ViewChanges views)
+      @Nullable ViewChanges views,
+      @JsonInclude(JsonInclude.Include.NON_NULL) SourceTables.@Nullable Change sources)
       implements Command {
+    public ChangeSchema(
+        int baseVersion,
+        SchemaDefinition definition,
+        int backfillStepCount,
+        @Nullable ViewChanges views) {
+      this(baseVersion, definition, backfillStepCount, views, null);
+    }
+
     public static ChangeSchema create(
         Schema base, SchemaDefinition definition, int backfillStepCount) {
-      ViewChanges views =
-          ViewChanges.compare(listViewNames(base), listViewNames(definition.compileChange(base)));
-      return new ChangeSchema(base.version(), definition, backfillStepCount, views);
+      Schema changed = definition.compileChange(base);
+      ViewChanges views = ViewChanges.compare(listViewNames(base), listViewNames(changed));
+      return new ChangeSchema(
+          base.version(),
+          definition,
+          backfillStepCount,
+          views,
+          SourceTables.findChange(base, changed));
     }
 
     private static Map<Integer, String> listViewNames(Schema schema) {
@@ -189,6 +215,9 @@ public sealed interface Command {
 
   /** Gives a pending bucket its keys from the next snapshot on. */
   record FinishSplit(int newBucketId) implements Command {}
+
+  /** From feature level 4. */
+  record UpdateSource(String sourceId, SourceStep step) implements Command {}
 
   /** Stores keys for a later {@link StartErasure}. From feature level 3. */
   record StageErasurePart(ErasurePart part) implements Command {}

@@ -36,6 +36,7 @@ public final class LakeState {
   private final SchemaChanges schemaChanges;
   private final ErasureParts erasureParts;
   private final ErasureRules erasureRules;
+  private final SourceRules sourceRules;
   private volatile LogRules rules;
   private volatile CommitTimes commitTimes;
   private volatile OrphanBoundary orphanBoundary;
@@ -55,6 +56,7 @@ public final class LakeState {
     packs = new Packs(manifest.packs(), manifest.replacedFiles());
     erasureParts = new ErasureParts(manifest.erasureParts());
     erasureRules = new ErasureRules(catalog, packs, erasureParts, manifest.erasures());
+    sourceRules = new SourceRules(catalog, manifest.sources());
     appliedProposals = new LinkedHashMap<>(manifest.appliedProposals());
     idempotencyKeys = new IdempotencyKeys(manifest.idempotencyKeys());
     cursors = new Cursors(manifest.cursors(), manifest.loadHistory());
@@ -97,6 +99,7 @@ public final class LakeState {
         schemaChanges.getHistory(),
         erasureRules.getErasures(),
         erasureParts.listParts(),
+        getSources(),
         cursors.copyPositions(),
         cursors.getHistory(),
         new LinkedHashMap<>(appliedProposals),
@@ -122,6 +125,10 @@ public final class LakeState {
     return pins.list().stream()
         .filter(pin -> rules.featureLevel() < 3 || pin.protectsEventFiles())
         .toList();
+  }
+
+  public Sources getSources() {
+    return sourceRules.getSources();
   }
 
   public LogRules getRules() {
@@ -321,9 +328,11 @@ public final class LakeState {
         && getErasures().updateSnapshotId() == entry.snapshotId()
         && getErasures().rewritesData()) {
       schemaChanges.removeFailureValues(entry.snapshotId());
+      sourceRules.removeErrorValues(getErasures().last().tableId());
       cursors.removeOnlyWriter(getErasures().last().tableId());
     }
     schemaChanges.publish();
+    sourceRules.publish(this::getRetention);
     long rowCount = files.stream().mapToLong(file -> file.file().rowCount()).sum();
     Snapshot snapshot =
         new Snapshot(
@@ -472,8 +481,8 @@ public final class LakeState {
         yield new Outcome.Applied();
       }
       case Command.RecordVerification report -> recordVerification(report, entry);
-      case Command.ChangeSchema change ->
-          schemaChanges.change(change, entry.snapshotId(), rules.maxSchemaChangeCount());
+      case Command.ChangeSchema change -> changeSchema(change, entry);
+      case Command.UpdateSource update -> sourceRules.execute(update, entry);
       case Command.AdvanceBackfill step -> schemaChanges.advance(step, entry.snapshotId());
       case Command.ReportBackfill report -> schemaChanges.report(report, entry.snapshotId());
       case Command.StartSplit(int newBucketId) -> {
@@ -485,6 +494,16 @@ public final class LakeState {
       case Command.FinishSplit(int newBucketId) ->
           schemaChanges.finishSplit(newBucketId, entry.snapshotId());
     };
+  }
+
+  private Outcome changeSchema(Command.ChangeSchema change, LogEntry entry) {
+    int version = schemaChanges.getHistory().changes().size();
+    Outcome outcome =
+        schemaChanges.change(change, entry.snapshotId(), rules.maxSchemaChangeCount());
+    if (schemaChanges.getHistory().changes().size() > version) {
+      sourceRules.changeSchema(change.sources(), entry);
+    }
+    return outcome;
   }
 
   private Outcome commitEvents(
@@ -503,6 +522,11 @@ public final class LakeState {
     if (conflict != null) {
       return conflict;
     }
+    Outcome.Refused sourceRefusal = sourceRules.findRefusal(events);
+    if (sourceRefusal != null) {
+      return sourceRefusal;
+    }
+    sourceRules.applyCommit(events.source(), entry);
     cursors.applyCommit(events, rules);
     long[] snapshotIds = new long[events.requestCount()];
     Arrays.fill(snapshotIds, entry.snapshotId());

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     Those up to the last pack's end still list their replaced files, which must not be read.
  * @param silentTransactions of the last {@link Command.SetSilentTransactions}; absent below feature
  *     level 3
+ * @param sources null below feature level 4, and for those of the first schema at snapshot 0
  * @param cursors the position of each cursor, from the least to the most recently moved
  * @param appliedProposals the base snapshot id of each proposal id that could be sent again
  */
@@ -39,6 +40,7 @@ public record Manifest(
     SchemaHistory schemaHistory,
     Erasures erasures,
     List<ErasurePart> erasureParts,
+    @Nullable Sources sources,
     Map<String, String> cursors,
     LoadHistory loadHistory,
     Map<Long, Long> appliedProposals,
@@ -78,6 +80,7 @@ public record Manifest(
         SchemaHistory.EMPTY,
         Erasures.NONE,
         List.of(),
+        null,
         Map.of(),
         LoadHistory.EMPTY,
         Map.of(),

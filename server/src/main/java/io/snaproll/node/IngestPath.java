@@ -10,6 +10,7 @@ import io.snaproll.ingest.load.LoadChunk;
 import io.snaproll.ingest.load.LoadService;
 import io.snaproll.lake.CursorUpdate;
 import io.snaproll.lake.Outcome;
+import io.snaproll.lake.SourceCommit;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.ValueText;
@@ -158,6 +159,12 @@ public final class IngestPath {
   public static CompletableFuture<Long> submitFromKafka(
       Node node, List<RowBatch> batches, List<CursorUpdate> updates) {
     return node.getIngest().submit(batches, updates);
+  }
+
+  /** Commits with the authority of the admin who created the source. */
+  static CompletableFuture<Long> submitFromSource(
+      Node node, List<RowBatch> batches, SourceCommit commit) {
+    return node.getIngest().submit(batches, commit);
   }
 
   public static @Nullable String findLoadPosition(Node node, Caller caller, String loadId) {

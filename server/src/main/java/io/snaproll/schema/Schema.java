@@ -28,6 +28,7 @@ public final class Schema {
 
   private final List<DeclaredView> declaredViews;
   private final Set<DeclaredView> declaredSellerViews;
+  private final List<SourceDeclaration> sources;
   private final int nextViewId;
   private final Map<String, ZoneDefinition> zones;
   private final Optional<ZoneDatabase> zoneDatabase;
@@ -39,9 +40,11 @@ public final class Schema {
       List<Table> tables,
       List<DeclaredView> views,
       Set<DeclaredView> sellerViews,
+      List<SourceDeclaration> sources,
       int nextViewId,
       ZoneResolver zones) {
     this.version = version;
+    this.sources = sources;
     this.nextViewId = nextViewId;
     this.zones = Map.copyOf(zones.getZones());
     zoneDatabase = zones.findDatabase();
@@ -52,6 +55,7 @@ public final class Schema {
 
   private Schema(Schema other, Set<DeclaredView> sellerViews) {
     version = other.version;
+    sources = other.sources;
     declaredTables = other.declaredTables;
     declaredViews = other.declaredViews;
     declaredSellerViews = Set.copyOf(sellerViews);
@@ -83,6 +87,10 @@ public final class Schema {
 
   public List<Table> tables() {
     return Lists.transform(declaredTables, table -> table.withSchemaVersion(version));
+  }
+
+  public List<SourceDeclaration> sources() {
+    return sources;
   }
 
   /** Returns the views that are not dropped, by ascending id. */

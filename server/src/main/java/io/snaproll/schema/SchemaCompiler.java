@@ -42,6 +42,7 @@ final class SchemaCompiler {
   /** Holds instances, not names, so a view that takes a dropped view's name has no grant. */
   private final Set<DeclaredView> sellerViews = new HashSet<>();
 
+  private final SourceCompiler sources;
   private final ZoneResolver zones;
   private int nextViewId;
 
@@ -50,6 +51,8 @@ final class SchemaCompiler {
     this.ddlVersion = ddlVersion;
     version = base == null ? 0 : base.version() + 1;
     this.zones = zones;
+    sources =
+        new SourceCompiler(version, base == null ? List.of() : base.sources(), this::getTable);
     if (base != null) {
       tables.addAll(base.declaredTables());
       views.addAll(base.declaredViews());
@@ -106,7 +109,8 @@ final class SchemaCompiler {
     if (statements.isEmpty()) {
       throw new SchemaException("the schema change has no statement");
     }
-    return new Schema(version, tables, views, sellerViews, nextViewId, zones);
+    return new Schema(
+        version, tables, views, sellerViews, sources.listSources(), nextViewId, zones);
   }
 
   private static SchemaException addLineNumber(StatementText statement, SchemaException error) {
@@ -124,6 +128,9 @@ final class SchemaCompiler {
   private void compileStatement(StatementText statement) {
     DdlReader reader = new DdlReader(statement);
     TokenReader tokens = reader.tokens;
+    if (sources.tryCompileStatement(reader)) {
+      return;
+    }
     if (acceptCreateView(tokens)) {
       addView(reader.readName(), statement);
       return;

@@ -52,8 +52,13 @@ class MonitoringTest {
             .addJavaOptions(List.of("-Dsnaproll.log.level=debug"))
             .addNodes(2)
             .startCluster();
-    // Some metrics exist only after the first report.
+    // Some metrics exist only after the first report, or with a source.
     reportVerification(0, 0);
+    Fixtures.changeSchema(
+        cluster.getClient(0),
+        "CREATE TABLE followed (id BIGINT PRIMARY KEY, v BIGINT NOT NULL)"
+            + " WITH (version_column = \\u0027v\\u0027);"
+            + "CREATE SOURCE shop FROM MYSQL CONNECTION absent FOR TABLES (followed)");
   }
 
   @AfterAll

@@ -24,6 +24,7 @@ import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.node.Node;
+import io.snaproll.node.NodeSourceLake;
 import io.snaproll.runtime.MemoryAccount;
 import io.snaproll.schema.ValueText;
 import io.snaproll.sql.SqlService;
@@ -104,6 +105,7 @@ public final class ApiRouter {
     PlacementEndpoints placement = new PlacementEndpoints(node.getCluster());
     SchemaEndpoints schemas = new SchemaEndpoints(node.getCluster());
     ErasureEndpoints erasures = new ErasureEndpoints(node.getCluster());
+    SourceEndpoints sources = new SourceEndpoints(new NodeSourceLake(node), cluster.proposer());
     StatusEndpoints status = new StatusEndpoints(node);
     publicPagesByPath.put("/health/ready", status::getReadiness);
     publicPagesByPath.put("/health/live", _ -> status.getLiveness());
@@ -153,6 +155,14 @@ public final class ApiRouter {
                 "/v1/kafka/skips",
                 ADMINISTER,
                 afterSync((request, _) -> KafkaEndpoints.requestSkip(node, request))),
+            new Route(
+                GET, "/v1/sources", READ_METRICS, readCurrent((_, _) -> sources.listSources())),
+            new Route(POST, "/v1/sources/*/resync", ADMINISTER, afterSync(sources::requestResync)),
+            new Route(
+                POST,
+                "/v1/sources/*/verification",
+                ADMINISTER,
+                afterSync((_, name) -> sources.requestVerification(name))),
             new Route(POST, "/v1/pins", PIN, (request, _) -> snapshots.createPin(request)),
             new Route(PUT, "/v1/pins/*", PIN, snapshots::renewPin),
             new Route(DELETE, "/v1/pins/*", PIN, snapshots::deletePin),

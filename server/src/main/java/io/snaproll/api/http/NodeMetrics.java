@@ -16,6 +16,7 @@ import io.snaproll.lake.Member;
 import io.snaproll.lake.Verification;
 import io.snaproll.merge.MergeService;
 import io.snaproll.node.Node;
+import io.snaproll.node.NodeSourceLake;
 import io.snaproll.query.coordinate.ServeService;
 import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.WorkLimits;
@@ -75,6 +76,7 @@ public final class NodeMetrics {
     addLagMetrics();
     addVerificationMetrics();
     addKafkaMetrics(node.getKafkaStatistics());
+    SourceMetrics.register(new NodeSourceLake(node), registry);
     node.findMerge().ifPresent(merge -> addMergeMetrics(merge, dataDirectory.toFile()));
     node.findServe().ifPresent(this::addServeMetrics);
     JvmMemoryMetrics.builder().register(registry);

@@ -3,6 +3,8 @@ package io.snaproll.api.http;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.RequestException;
+import io.snaproll.lake.SourceGap;
+import io.snaproll.lake.SourceState;
 import io.snaproll.merge.RowLookups.FoundRow;
 import io.snaproll.node.Node;
 import io.snaproll.query.coordinate.SnapshotSelector;
@@ -67,9 +69,32 @@ final class RowEndpoint {
       throw RequestException.invalid(String.valueOf(e.getMessage()));
     }
     WorkLimits limits = request.context().get();
-    return node.getRowLookups()
-        .lookUpRow(key, options.minSnapshot())
+    return lookUpCompleteRow(node, key, options.minSnapshot())
         .thenCompose(row -> respondOrRefresh(node, key, options, row, limits));
+  }
+
+  /** The replica may be ahead of this node, which must know the sources' gaps at its snapshot. */
+  private static CompletableFuture<FoundRow> lookUpCompleteRow(
+      Node node, RowBatch key, long minSnapshotId) {
+    Cluster cluster = node.getCluster();
+    SourceState source = cluster.state().getSources().findWriter(key.table().id());
+    long copyId = source == null ? 0 : source.progress().copySnapshotId();
+    return node.getRowLookups()
+        .lookUpRow(key, Math.max(minSnapshotId, copyId))
+        .thenCompose(
+            row ->
+                source != null && row.snapshotId() > cluster.state().getLatest().id()
+                    ? cluster.log().syncOrFail().thenApply(_ -> row)
+                    : CompletableFuture.completedFuture(row))
+        .thenApply(
+            row -> {
+              SourceGap gap =
+                  cluster.state().getSources().findTableGap(key.table().id(), row.snapshotId());
+              if (gap != null) {
+                throw RequestException.unavailable(gap.describeRefusal("table=" + key.table()));
+              }
+              return row;
+            });
   }
 
   /** The replica may lag, or this node may not know that its snapshot is still the newest. */
@@ -84,8 +109,8 @@ final class RowEndpoint {
           .confirmState()
           .thenCompose(
               _ ->
-                  node.getRowLookups()
-                      .lookUpRow(key, Math.max(row.snapshotId(), cluster.state().getLatest().id())))
+                  lookUpCompleteRow(
+                      node, key, Math.max(row.snapshotId(), cluster.state().getLatest().id())))
           .thenApply(newer -> createResponse(cluster, key.table().id(), options, newer, limits));
     }
   }

@@ -6,9 +6,11 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Peers.ServeProgress;
 import io.snaproll.common.RequestException;
+import io.snaproll.ingest.source.SourceStatus;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Verification;
 import io.snaproll.node.Node;
+import io.snaproll.node.NodeSourceLake;
 import io.snaproll.query.coordinate.ServeService;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.ValueText;
@@ -44,6 +46,13 @@ final class StatusEndpoints {
     }
   }
 
+  /** Without the error, which may quote a row that the caller must not read. */
+  record SourceSummary(String name, String state, long lagMs, long retainedLogBytes) {
+    SourceSummary(SourceStatus source) {
+      this(source.name(), source.state(), source.lagMs(), source.retainedLogBytes());
+    }
+  }
+
   record Status(
       String lakeId,
       String nodeId,
@@ -54,6 +63,7 @@ final class StatusEndpoints {
       @Nullable Long visibleSnapshotId,
       long oldestRetainedSnapshotId,
       @Nullable VerificationStatus lastVerification,
+      List<SourceSummary> sources,
       List<NodeStatus> nodes,
       List<String> missingNodeIds,
       List<ShardStatus> shards) {}
@@ -98,6 +108,7 @@ final class StatusEndpoints {
             visibleId < 0 ? null : visibleId,
             cluster.state().getOldestRetainedSnapshotId(),
             verification == null ? null : new VerificationStatus(verification),
+            new NodeSourceLake(node).listStatuses().stream().map(SourceSummary::new).toList(),
             members.stream().map(this::describe).toList(),
             cluster.state().getMembership().missingMembers().stream().map(Member::nodeId).toList(),
             shards),

@@ -91,7 +91,7 @@ final class PackedFileCursor {
   }
 
   /** Returns the number of elements of {@code sorted} that are below {@code value}. */
-  private static int findLowerBound(long[] sorted, long value) {
+  static int findLowerBound(long[] sorted, long value) {
     int low = 0;
     int high = sorted.length;
     while (low < high) {

@@ -14,6 +14,7 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.TcpTransport;
 import io.snaproll.ingest.kafka.KafkaIngest;
 import io.snaproll.ingest.kafka.KafkaSettings;
+import io.snaproll.ingest.source.SourceService;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.iceberg.IcebergPublisher;
@@ -23,6 +24,7 @@ import io.snaproll.merge.index.FileKeyIndexFactory;
 import io.snaproll.node.IngestPath;
 import io.snaproll.node.MaintenanceSchedule;
 import io.snaproll.node.Node;
+import io.snaproll.node.SourceConnectors;
 import io.snaproll.rollup.replica.RollupStorage;
 import io.snaproll.runtime.Logging;
 import io.snaproll.runtime.ShutdownHook;
@@ -162,6 +164,8 @@ public final class NodeProcess {
             PostgresListener.TIMEOUT);
         KafkaIngest kafka = startKafkaIngest(node, options.kafka());
         node.start();
+        SourceService sources = SourceConnectors.createService(node, options.connections());
+        sources.start();
         node.getMaintenance()
             .startTask("iceberg", new IcebergPublisher(node.getCluster())::publishIfDue);
         LOG.atInfo()
@@ -174,6 +178,7 @@ public final class NodeProcess {
         if (kafka != null) {
           kafka.close();
         }
+        sources.close();
         node.beginShutdown();
         server.drain(DRAIN_TIMEOUT);
       }

@@ -9,6 +9,7 @@ import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.Rebuild;
 import io.snaproll.lake.SchemaCatalog;
+import io.snaproll.lake.SourceGap;
 import io.snaproll.query.plan.Query;
 import io.snaproll.query.plan.QueryParser;
 import io.snaproll.query.plan.ReadOptions;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which views a query may name, and at which snapshots: a view that a schema change created
- * is exact only from the end of its backfill, and a dropped view remains at tagged snapshots.
- * Thread-safe.
+ * is exact only from the end of its backfill, and a dropped view remains at tagged snapshots. No
+ * view is readable in a {@link SourceGap} of its tables. Thread-safe.
  */
 final class ReadableViews {
   private static final int MAX_TAGGED_PARSER_COUNT = 32;
@@ -81,7 +82,9 @@ final class ReadableViews {
         return false;
       }
       SchemaCatalog.Versions versions = catalog.getVersions();
-      if (versions.getLatest().version() > 0 && findRefusal(versions, query, snapshotId) != null) {
+      boolean mayRefuse =
+          versions.getLatest().version() > 0 || !cluster.state().getSources().gaps().isEmpty();
+      if (mayRefuse && findRefusal(versions, query, snapshotId) != null) {
         return false;
       }
     }
@@ -116,6 +119,8 @@ final class ReadableViews {
     for (Query query : queries) {
       minSnapshot =
           Math.max(minSnapshot, catalog.getVersions().history().getReadySnapshotId(query.view()));
+      minSnapshot =
+          Math.max(minSnapshot, cluster.state().getSources().findLastGapEnd(query.view()));
     }
     return options.fixesSnapshot()
         ? options
@@ -161,6 +166,13 @@ final class ReadableViews {
           "view=%s does not exist at snapshot=%d; its first snapshot is %d"
               .formatted(view, snapshotId, backfill.readySnapshotId()));
     }
-    return null;
+    SourceGap gap = cluster.state().getSources().findGap(view, snapshotId);
+    if (gap == null) {
+      return null;
+    }
+    // A retry reads a later snapshot, unless a pin or a tag fixes this one.
+    boolean isFinal = gap.hasEnded() && cluster.state().isHeld(snapshotId);
+    return new RequestException(
+        isFinal ? ErrorCode.NOT_FOUND : ErrorCode.UNAVAILABLE, gap.describeRefusal("view=" + view));
   }
 }

@@ -14,6 +14,7 @@ import io.snaproll.store.ObjectStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,6 +49,7 @@ final class ClusterCommand extends BaseCommand {
   private @Nullable Path schemaFile;
 
   @Mixin private final ListenerOptions listenerOptions = new ListenerOptions();
+  @Mixin private final ConnectionOptions connectionOptions = new ConnectionOptions();
   @Mixin private final LakeSettings settings = new LakeSettings();
 
   @Override
@@ -58,11 +60,13 @@ final class ClusterCommand extends BaseCommand {
     checkRange("--nodes", nodeCount, 1, MAX_NODE_COUNT);
     checkRange("--port", firstPort, 1, LocalCluster.computeMaxFirstPort(nodeCount));
     ListenerSettings listener = listenerOptions.loadSettings();
+    List<String> arguments = new ArrayList<>(listenerOptions.formatArguments());
+    arguments.addAll(connectionOptions.formatArguments());
     Path root = directory.toAbsolutePath().normalize();
     Path lakeDirectory = root.resolve("lake");
     prepareLake(lakeDirectory);
     try (var cluster = new LocalCluster(root, lakeDirectory, listener, getOut(), getErr())) {
-      cluster.startNodes(nodeCount, firstPort, listenerOptions.formatArguments());
+      cluster.startNodes(nodeCount, firstPort, arguments);
       cluster.superviseNodes();
     }
     return 0;

@@ -47,6 +47,8 @@ final class DiffCommand extends BaseCommand {
     }
     SnapshotSql snapshot = SnapshotSql.load(lake, toId);
     Table table = rowOptions.getTable(snapshot.getSchema());
+    snapshot.checkComplete(table, fromId);
+    snapshot.checkComplete(table, toId);
     Map<Integer, List<String>> filter = rowOptions.parseFilter(table);
     try (Workspace workspace = workspaceOptions.createWorkspace(getErr())) {
       long rowCount =

@@ -59,6 +59,7 @@ final class NodeCommand extends BaseCommand {
 
   @Mixin private final ListenerOptions listenerOptions = new ListenerOptions();
   @Mixin private final KafkaOptions kafkaOptions = new KafkaOptions();
+  @Mixin private final ConnectionOptions connectionOptions = new ConnectionOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -75,6 +76,10 @@ final class NodeCommand extends BaseCommand {
     if (kafka != null && !roles.contains(Role.INGEST)) {
       throw new IllegalArgumentException("--kafka-config needs the ingest role in --roles");
     }
+    var connections = connectionOptions.loadSettings();
+    if (!connections.isEmpty() && !roles.contains(Role.INGEST)) {
+      throw new IllegalArgumentException("--connection needs the ingest role in --roles");
+    }
 
     var lake = NodeProcess.openLake(nodeId, lakeOption.getUri());
     NodeProcess.run(
@@ -86,7 +91,8 @@ final class NodeCommand extends BaseCommand {
             checkRange("--port", port, 1, LocalCluster.computeMaxFirstPort(1)),
             roles.stream().distinct().sorted().toList(),
             region,
-            kafka),
+            kafka,
+            connections),
         lake);
     return 0;
   }

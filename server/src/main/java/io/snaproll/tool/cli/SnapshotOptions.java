@@ -15,6 +15,10 @@ final class SnapshotOptions {
   @Option(names = "--tag", paramLabel = "NAME", description = "Selects the snapshot of this tag.")
   private @Nullable String tag;
 
+  boolean isPresent() {
+    return snapshotId != null || tag != null;
+  }
+
   /** Returns the selected snapshot id, or null for the newest. */
   @Nullable Long resolveSnapshotId(Lake lake) throws IOException {
     if (snapshotId != null && tag != null) {

@@ -1,5 +1,6 @@
 package io.snaproll.tool.cli;
 
+import io.snaproll.tool.client.NodeClient;
 import io.snaproll.tool.client.NodeClient.Status;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -16,7 +17,8 @@ final class StatusCommand extends BaseCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Status status = urlOption.createClient().fetchStatus();
+    NodeClient client = urlOption.createClient();
+    Status status = client.fetchStatus();
     PrintWriter out = getOut();
     out.println("leader: " + Objects.requireNonNullElse(status.leaderId(), "none (failover)"));
     out.println("committed snapshot: " + status.committedSnapshotId());
@@ -46,6 +48,7 @@ final class StatusCommand extends BaseCommand {
           "warning: node %1$s is missing; restart it, or run `snaproll drain --node-id %1$s`%n",
           nodeId);
     }
+    SourceCommand.printSources(client, out);
     return 0;
   }
 

@@ -1,14 +1,17 @@
 package io.snaproll.tool.cli;
 
 import io.snaproll.lake.Lake;
+import io.snaproll.store.ObjectStores;
 import io.snaproll.tool.client.NodeClient;
 import io.snaproll.tool.verify.DuckDbEngine;
 import io.snaproll.tool.verify.RecomputeEngine;
 import io.snaproll.tool.verify.Verifier;
 import io.snaproll.tool.verify.Workspace;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "verify",
@@ -17,7 +20,18 @@ import picocli.CommandLine.Mixin;
 final class VerifyCommand extends BaseCommand {
   private static final int MISMATCH_EXIT_CODE = 1;
 
-  @Mixin private final LakeOption lakeOption = new LakeOption();
+  @Option(
+      names = "--lake",
+      paramLabel = "URI",
+      description = "Lake directory, or s3://bucket/prefix. Required without --source.")
+  private @Nullable String lakeUri;
+
+  @Option(
+      names = "--source",
+      paramLabel = "NAME",
+      description = "Instead compares every row of this source's tables with its database.")
+  private @Nullable String sourceName;
+
   @Mixin private final UrlOption urlOption = new UrlOption();
   @Mixin private final SnapshotOptions snapshotOptions = new SnapshotOptions();
   @Mixin private final WorkspaceOptions workspaceOptions = new WorkspaceOptions();
@@ -34,11 +48,23 @@ final class VerifyCommand extends BaseCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (sourceName != null) {
+      if (snapshotOptions.isPresent()) {
+        throw new IllegalArgumentException(
+            "--source compares the database's current state, so it excludes --snapshot and --tag");
+      }
+      return SourceCommand.verifySource(urlOption.createClient(), sourceName, getOut(), getErr())
+          ? 0
+          : MISMATCH_EXIT_CODE;
+    }
+    if (lakeUri == null) {
+      throw new IllegalArgumentException("Missing required option: '--lake=URI'");
+    }
     long startNanos = System.nanoTime();
     NodeClient client;
     Verifier.Report report;
     try (Workspace workspace = workspaceOptions.createWorkspace(getErr())) {
-      Lake lake = lakeOption.openLake();
+      Lake lake = Lake.open(ObjectStores.open(LakeOption.checkUri("--lake", lakeUri)));
       client = urlOption.createClient();
       report =
           new Verifier(lake, client, engineFactory, workspace, getErr())

@@ -12,6 +12,8 @@ import io.snaproll.lake.PackIndex.Segment;
 import io.snaproll.lake.Restoration;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.Snapshot.CommittedFile;
+import io.snaproll.lake.SourceGap;
+import io.snaproll.lake.Sources;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
@@ -74,11 +76,24 @@ public final class SnapshotSql {
   List<View> listReadableViews() {
     boolean isTagged = manifest.tags().stream().anyMatch(tag -> tag.snapshotId() == snapshotId);
     Schema schema = isTagged ? lake.catalog().findTaggedSchema(snapshotId) : lake.schema();
-    return lake.catalog().getVersions().listReadyViews(schema, snapshotId);
+    Sources sources = manifest.sources();
+    return lake.catalog().getVersions().listReadyViews(schema, snapshotId).stream()
+        .filter(view -> sources == null || sources.findGap(view, snapshotId) == null)
+        .toList();
+  }
+
+  /** Throws if a source had written only a part of {@code table} at snapshot {@code id}. */
+  public void checkComplete(Table table, long id) {
+    Sources sources = manifest.sources();
+    SourceGap gap = sources == null ? null : sources.findTableGap(table.id(), id);
+    if (gap != null) {
+      throw new IllegalArgumentException(gap.describeRefusal("table=" + table));
+    }
   }
 
   /** Returns one statement that defines a view with the table's name, columns and live rows. */
   public String formatCreateView(Table table) {
+    checkComplete(table, snapshotId);
     return selectTable(table, lake.store()::locate).formatCreateView();
   }
 

@@ -1,0 +1,307 @@
+package io.snaproll.lake;
+
+import com.google.common.collect.Iterables;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.lake.SourceState.AbsentRows;
+import io.snaproll.lake.SourceState.Claim;
+import io.snaproll.lake.SourceState.Health;
+import io.snaproll.lake.SourceState.Phase;
+import io.snaproll.lake.SourceState.Progress;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules of a {@link LakeState} for its {@link Sources}. They keep one invariant: outside its
+ * gaps, the tables of a source have exactly the rows of the commits up to one position. The state's
+ * lock guards the changes, and any thread reads.
+ */
+final class SourceRules {
+  /** Above this count, expired gaps are merged, which also hides the snapshots between them. */
+  static final int MAX_GAP_COUNT = 64;
+
+  private final Map<String, SourceState> statesById = new LinkedHashMap<>();
+  private final List<SourceGap> gaps = new ArrayList<>();
+  private volatile Sources sources;
+
+  /** Without {@code stored}, the sources are those of the first schema. */
+  SourceRules(SchemaCatalog catalog, @Nullable Sources stored) {
+    if (stored == null) {
+      SourceTables.listSources(catalog.getVersions().schemas().getFirst())
+          .forEach(tables -> addSource(tables, 0, 0));
+    } else {
+      stored.states().forEach(this::putState);
+      gaps.addAll(stored.gaps());
+    }
+    sources = copySources();
+  }
+
+  Sources getSources() {
+    return sources;
+  }
+
+  /** Ends an entry. */
+  void publish(Supplier<Retention> retention) {
+    if (gaps.size() > MAX_GAP_COUNT && !gaps.equals(sources.gaps())) {
+      mergeExpiredGaps(retention.get());
+    }
+    sources = copySources();
+  }
+
+  /** {@code change} is null if the new schema has no source. */
+  void changeSchema(SourceTables.@Nullable Change change, LogEntry entry) {
+    List<SourceTables> declared = change == null ? List.of() : change.sources();
+    for (SourceState state : List.copyOf(statesById.values())) {
+      if (state.phase() != Phase.DROPPING
+          && declared.stream().noneMatch(tables -> tables.sourceId().equals(state.sourceId()))) {
+        putState(state.changePhase(Phase.DROPPING));
+        closeGaps(state.tables(), entry.snapshotId());
+      }
+    }
+    for (SourceTables tables : declared) {
+      SourceState state = statesById.get(tables.sourceId());
+      if (state == null) {
+        addSource(tables, entry.snapshotId(), entry.logTimeMillis());
+      } else if (change != null && !tables.equals(state.tables())) {
+        putState(
+            (state.hasStopped() ? state : state.changePhase(Phase.COPYING)).withTables(tables));
+        openGap(tables, entry.snapshotId(), change.firstViewId());
+      }
+    }
+  }
+
+  /** Returns why the log refuses {@code events}, or null. */
+  Outcome.@Nullable Refused findRefusal(Command.CommitEvents events) {
+    SourceCommit commit = events.source();
+    if (commit != null) {
+      SourceState state = statesById.get(commit.sourceId());
+      return state != null
+              && state.claim().epoch() == commit.epoch()
+              && state.progress().commitCount() == commit.commitCount()
+          ? null
+          : refuseFenced(commit.sourceId());
+    }
+    for (SourceState state : statesById.values()) {
+      if (state.phase() != Phase.DROPPING
+          && events.files().stream()
+              .anyMatch(file -> state.tables().tableIds().contains(file.tableId()))) {
+        // The other requests of the group succeed when they are repeated.
+        return new Outcome.Refused(
+            ErrorCode.UNAVAILABLE,
+            "source %s became the only writer of a table of this commit; retry"
+                .formatted(state.tables().name()));
+      }
+    }
+    return null;
+  }
+
+  /** Applies a commit that {@link #findRefusal} accepts. */
+  void applyCommit(@Nullable SourceCommit commit, LogEntry entry) {
+    SourceState state = commit == null ? null : statesById.get(commit.sourceId());
+    if (commit == null || state == null) {
+      return;
+    }
+    Progress last = state.progress();
+    Claim claim = state.claim();
+    long entryId = entry.snapshotId();
+    long logTimeMillis = entry.logTimeMillis();
+    long version = Math.max(last.version(), commit.version());
+    if (commit.position() == null) {
+      openGap(state.tables(), entryId, 0);
+      putState(
+          new SourceState(
+              state.tables(),
+              state.phase(),
+              claim,
+              new Progress(
+                  last.commitCount(),
+                  version,
+                  last.position(),
+                  commit.pendingChanges(),
+                  entryId,
+                  last.copySnapshotId()),
+              state.health().update(null, state.health().readRowCount(), logTimeMillis),
+              state.verification()));
+      return;
+    }
+    closeGaps(state.tables(), entryId);
+    long copyId = state.phase() == Phase.COPYING ? entryId : last.copySnapshotId();
+    putState(
+        new SourceState(
+            state.tables(),
+            Phase.STREAMING,
+            new Claim(claim.epoch(), claim.owner(), claim.generation(), AbsentRows.DEFAULT),
+            new Progress(last.commitCount() + 1, version, commit.position(), null, entryId, copyId),
+            new Health(
+                null,
+                commit.lagMillis(),
+                logTimeMillis,
+                commit.retainedLogBytes(),
+                0,
+                logTimeMillis),
+            state.verification()));
+  }
+
+  Outcome execute(Command.UpdateSource command, LogEntry entry) {
+    SourceState state = statesById.get(command.sourceId());
+    boolean isCurrent =
+        state != null
+            && (command.step() instanceof SourceStep.Fenced step
+                ? step.epoch() == state.claim().epoch()
+                : state.phase() != Phase.DROPPING);
+    if (state == null || !isCurrent) {
+      return refuseFenced(command.sourceId());
+    }
+    if (command.step() instanceof SourceStep.RequestVerification
+        && state.phase() != Phase.STREAMING) {
+      return new Outcome.Refused(
+          ErrorCode.CONFLICT,
+          "source %s is %s, and only a streaming one can be verified"
+              .formatted(state.tables().name(), state.hasStopped() ? "stopped" : "copying"));
+    }
+    if (command.step() instanceof SourceStep.FinishCleanup && state.phase() == Phase.DROPPING) {
+      statesById.remove(state.sourceId());
+    } else {
+      putState(applyStep(state, command.step(), entry));
+    }
+    return new Outcome.Applied();
+  }
+
+  /** A message about a row may quote a value that is being erased. */
+  void removeErrorValues(int tableId) {
+    for (SourceState state : List.copyOf(statesById.values())) {
+      Health health = state.health();
+      if (health.error() != null && state.tables().tableIds().contains(tableId)) {
+        String error = "an erasure removed this message, because it may have had a value";
+        putState(
+            state.withHealth(
+                health.update(error, health.readRowCount(), health.updateLogTimeMillis())));
+      }
+    }
+  }
+
+  private static SourceState applyStep(SourceState state, SourceStep step, LogEntry entry) {
+    Claim claim = state.claim();
+    Health health = state.health();
+    long timeMillis = entry.logTimeMillis();
+    return switch (step) {
+      case SourceStep.Acquire(long epoch, Member owner) -> {
+        long generation = state.phase() == Phase.COPYING ? epoch + 1 : claim.generation();
+        yield state
+            .withClaim(new Claim(epoch + 1, owner, generation, claim.absentRows()))
+            .withHealth(health.update(health.error(), 0, timeMillis));
+      }
+      case SourceStep.Release release ->
+          state
+              .withClaim(claim.revoke())
+              .withHealth(
+                  health.update(
+                      state.hasStopped() ? health.error() : release.error(), 0, timeMillis));
+      case SourceStep.Stop stop ->
+          state.changePhase(Phase.STOPPING).withHealth(health.update(stop.error(), 0, timeMillis));
+      case SourceStep.RequireCopy _ -> state.changePhase(Phase.COPYING);
+      case SourceStep.FinishCleanup _ ->
+          state
+              .changePhase(Phase.STOPPED)
+              .withHealth(
+                  new Health(
+                      health.error(),
+                      health.lagMillis(),
+                      health.lagLogTimeMillis(),
+                      0,
+                      0,
+                      timeMillis));
+      case SourceStep.ReportProgress report ->
+          state.withHealth(health.update(null, report.readRowCount(), timeMillis));
+      case SourceStep.ReportVerification report -> {
+        SourceVerification request = state.verification();
+        yield request != null && request.requestSnapshotId() == report.requestSnapshotId()
+            ? state.withVerification(
+                new SourceVerification(report.requestSnapshotId(), report.result()))
+            : state;
+      }
+      case SourceStep.RequestResync(AbsentRows absentRows) ->
+          state
+              .changePhase(Phase.COPYING)
+              .withClaim(new Claim(claim.epoch() + 1, null, claim.generation(), absentRows))
+              .withHealth(health.update(null, 0, timeMillis));
+      case SourceStep.RequestVerification _ ->
+          state.withVerification(new SourceVerification(entry.snapshotId(), null));
+    };
+  }
+
+  private void addSource(SourceTables tables, long entryId, long logTimeMillis) {
+    putState(SourceState.create(tables, logTimeMillis));
+    openGap(tables, entryId, 0);
+  }
+
+  private void putState(SourceState state) {
+    statesById.put(state.sourceId(), state);
+  }
+
+  private void openGap(SourceTables tables, long entryId, int firstViewId) {
+    if (gaps.stream().noneMatch(gap -> isOpen(gap, tables) && gap.firstViewId() <= firstViewId)) {
+      gaps.add(
+          new SourceGap(tables.name(), tables.tableIds(), entryId, SourceGap.OPEN, firstViewId));
+    }
+  }
+
+  private void closeGaps(SourceTables tables, long entryId) {
+    gaps.replaceAll(
+        gap ->
+            isOpen(gap, tables)
+                ? new SourceGap(
+                    gap.sourceName(),
+                    gap.tableIds(),
+                    gap.firstSnapshotId(),
+                    entryId,
+                    gap.firstViewId())
+                : gap);
+    gaps.removeIf(gap -> gap.firstSnapshotId() == gap.endSnapshotId());
+  }
+
+  private static boolean isOpen(SourceGap gap, SourceTables tables) {
+    return !gap.hasEnded() && gap.sourceName().equals(tables.name());
+  }
+
+  /** A merged gap covers no snapshot that is retained or held, so only a past tag can notice it. */
+  private void mergeExpiredGaps(Retention retention) {
+    int index = 0;
+    while (gaps.size() > MAX_GAP_COUNT && index + 1 < gaps.size()) {
+      SourceGap first = gaps.get(index);
+      SourceGap second = gaps.get(index + 1);
+      SourceGap merged =
+          new SourceGap(
+              second.sourceName(),
+              Stream.concat(first.tableIds().stream(), second.tableIds().stream())
+                  .distinct()
+                  .toList(),
+              first.firstSnapshotId(),
+              Math.max(first.endSnapshotId(), second.endSnapshotId()),
+              Math.min(first.firstViewId(), second.firstViewId()));
+      if (merged.endSnapshotId() > retention.oldestSnapshotId()
+          || Iterables.any(
+              Iterables.concat(retention.pins(), retention.tags()),
+              hold -> merged.contains(hold.snapshotId()))) {
+        index++;
+      } else {
+        gaps.set(index, merged);
+        gaps.remove(index + 1);
+      }
+    }
+  }
+
+  private Sources copySources() {
+    return new Sources(List.copyOf(statesById.values()), List.copyOf(gaps));
+  }
+
+  private static Outcome.Refused refuseFenced(String sourceId) {
+    return new Outcome.Refused(
+        ErrorCode.CONFLICT,
+        "source " + sourceId + " was dropped, or has another owner or position");
+  }
+}

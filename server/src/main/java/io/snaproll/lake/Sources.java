@@ -1,0 +1,79 @@
+package io.snaproll.lake;
+
+import io.snaproll.schema.Table;
+import io.snaproll.schema.View;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sources in the log, and the snapshots that they left incomplete. A state publishes a gap
+ * before its first snapshot. Immutable.
+ *
+ * @param gaps in the order of their first snapshots
+ */
+public record Sources(List<SourceState> states, List<SourceGap> gaps) {
+  public @Nullable SourceState findSource(String sourceId) {
+    return states.stream()
+        .filter(state -> state.sourceId().equals(sourceId))
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Returns the sources of the current schema. */
+  public List<SourceState> listDeclared() {
+    return states.stream().filter(state -> state.phase() != SourceState.Phase.DROPPING).toList();
+  }
+
+  /** Returns the source that is the only writer of a table, if it has one. */
+  public @Nullable SourceState findWriter(int tableId) {
+    for (SourceState state : states) {
+      if (state.phase() != SourceState.Phase.DROPPING
+          && state.tables().tableIds().contains(tableId)) {
+        return state;
+      }
+    }
+    return null;
+  }
+
+  /** Returns why clients cannot write to {@code table}, or null if they can. */
+  public @Nullable String findWriteRefusal(Table table) {
+    SourceState writer = findWriter(table.id());
+    return writer == null
+        ? null
+        : "table %s follows source %s, which is its only writer; change the rows in the database, or DROP SOURCE"
+            .formatted(table, writer.tables().name());
+  }
+
+  public @Nullable SourceGap findGap(View view, long snapshotId) {
+    return findGap(listTableIds(view), view.id(), snapshotId);
+  }
+
+  public @Nullable SourceGap findTableGap(int tableId, long snapshotId) {
+    return findGap(List.of(tableId), Integer.MAX_VALUE, snapshotId);
+  }
+
+  /** Returns the first snapshot after all ended gaps of {@code view}, or 0. */
+  public long findLastGapEnd(View view) {
+    long endSnapshotId = 0;
+    for (SourceGap gap : gaps) {
+      if (gap.hasEnded() && gap.affects(listTableIds(view), view.id())) {
+        endSnapshotId = Math.max(endSnapshotId, gap.endSnapshotId());
+      }
+    }
+    return endSnapshotId;
+  }
+
+  private @Nullable SourceGap findGap(List<Integer> tableIds, int viewId, long snapshotId) {
+    for (SourceGap gap : gaps) {
+      if (gap.contains(snapshotId) && gap.affects(tableIds, viewId)) {
+        return gap;
+      }
+    }
+    return null;
+  }
+
+  /** Returns every table on which the rows of {@code view} depend. */
+  private static List<Integer> listTableIds(View view) {
+    return List.of(view.table().id());
+  }
+}
