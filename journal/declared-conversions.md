@@ -19,5 +19,7 @@ A literal keeps the unit only within its own expression. The literal of a one-ro
 only an outer join makes NULL; and labels from which the unit can be parsed. `currency::char(3) = 'USD'` also selects `USDT`, and `name || ' ' || currency` is NULL or ambiguous for some names, so both stay refused.
 
 **Test.** `SqlUnitsPropertyTest` generates statements, and runs each accepted one again on amounts that are multiplied by a prime for each currency. Every result must grow by exactly one of the primes.
+A longer run with another seed found a bug of the first version that 258 handwritten cases missed: after an outer join, a unit left a `CASE` branch with the constant parent that only this branch's test gave it.
+Now only the units themselves leave a branch or a `FILTER`, without such links.
 
 **Remains.** A wrong rate, and a literal that is meant as a rate, whose product is then added to unconverted amounts of the same original unit.

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,16 @@ record Amount(Set<Unit> units, boolean hasUndeclaredFactor, String columnName) {
 
   Amount addUndeclaredFactor() {
     return new Amount(units, true, columnName);
+  }
+
+  /** Omits the parents of the added units, which may hold only under the caller's condition. */
+  Amount addUnitsOf(Amount restricted) {
+    Stream<Unit> added =
+        restricted.units.stream()
+            .flatMap(Unit::streamAncestors)
+            .filter(unit -> !hasUnit(unit))
+            .map(unit -> unit.withParent(null));
+    return withUnits(Stream.concat(units.stream(), added).collect(toSet()));
   }
 
   Amount withUnits(Set<Unit> otherUnits) {

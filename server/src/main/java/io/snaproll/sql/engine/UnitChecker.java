@@ -501,7 +501,8 @@ public final class UnitChecker {
           addFilter(call, scope);
           return amount.withUnits(
               Stream.concat(
-                      amount.units().stream().filter(owner::isFixed),
+                      // The FILTER may have given a unit a parent that it lacks in other rows.
+                      amount.units().stream().filter(owner::isFixed).map(Unit::getRoot),
                       keys.stream().filter(key -> amount.hasUnit(scope.resolve(key))))
                   .collect(toSet()));
         });

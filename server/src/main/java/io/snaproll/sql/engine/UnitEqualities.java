@@ -1,6 +1,5 @@
 package io.snaproll.sql.engine;
 
-import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import java.util.List;
 import java.util.Map;
@@ -206,8 +205,7 @@ final class UnitEqualities {
             }
             addValues(failedTest, false, branch.subject(), scope);
           }
-          return amount.withUnits(
-              Sets.union(amount.units(), amount.mapUnits(scope::resolve).units()).immutableCopy());
+          return amount.addUnitsOf(amount.mapUnits(scope::resolve));
         });
   }
 

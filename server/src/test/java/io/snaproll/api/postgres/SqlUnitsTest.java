@@ -140,6 +140,8 @@ class SqlUnitsTest {
     WITH RECURSIVE t(i, a, b) AS (SELECT 0::int8, 0.0, 0.0 UNION ALL SELECT i + 1, gross_cents, a FROM t JOIN revenue ON seller_id = i) SELECT SUM(b) FROM t
     SELECT currency, SUM(convert_unit(gross_cents, rate, 'USD')) - SUM(refund_cents) FROM revenue JOIN (VALUES ('USD', 1, 0.03), ('EUR', 1.08, 0.02), ('JPY', 0.65, 0.01)) x(currency, rate, fee) USING (currency) GROUP BY 1
     SELECT SUM(convert_unit(gross_cents, rate, 'USD') - convert_unit(refund_cents, rate, 'EUR')) FROM revenue JOIN (VALUES ('USD', 1, 0.03), ('EUR', 1.08, 0.02), ('JPY', 0.65, 0.01)) x(currency, rate, fee) USING (currency)
+    SELECT SUM(CASE WHEN h.currency = 'JPY' THEN r.gross_cents ELSE r.refund_cents END) FROM revenue r FULL JOIN shipments h USING (currency)
+    SELECT SUM(g) FROM (SELECT SUM(h.gross_cents) FILTER (WHERE r.currency = 'JPY') y, SUM(h.gross_cents) g FROM revenue r LEFT JOIN shipments h USING (currency) GROUP BY h.currency) t
     SELECT SUM(scale_amount(gross_cents, rate)) FROM revenue JOIN (VALUES ('USD', 1, 0.03), ('EUR', 1.08, 0.02), ('JPY', 0.65, 0.01)) x(currency, rate, fee) USING (currency)
     SELECT SUM(CASE WHEN currency ILIKE 'u%' THEN gross_cents END) FROM revenue
     SELECT SUM(CASE WHEN currency::varchar(3) = 'USD' THEN gross_cents END) FROM revenue
