@@ -33,6 +33,7 @@ public final class MySqlDatabase extends SourceDatabase {
               "--server-id=" + (serverIndex + 1),
               "--gtid-mode=ON",
               "--enforce-gtid-consistency=ON",
+              "--binlog-row-metadata=FULL",
               "--sync-binlog=0",
               "--innodb-lock-wait-timeout=1"));
     }
