@@ -48,10 +48,8 @@ final class Buffers {
     return start;
   }
 
-  /** Returns a view of the next bytes whose indexes are those of {@code buffer}. */
   static ByteBuffer readView(ByteBuffer buffer, int byteCount) {
-    return ByteBuffer.wrap(buffer.array(), skipBytes(buffer, byteCount), byteCount)
-        .order(ByteOrder.LITTLE_ENDIAN);
+    return buffer.slice(skipBytes(buffer, byteCount), byteCount).order(ByteOrder.LITTLE_ENDIAN);
   }
 
   static byte[] readBytes(ByteBuffer buffer, int byteCount) {
@@ -61,6 +59,7 @@ final class Buffers {
   }
 
   static String readString(ByteBuffer buffer, int byteCount) {
-    return new String(buffer.array(), skipBytes(buffer, byteCount), byteCount, UTF_8);
+    int offset = buffer.arrayOffset() + skipBytes(buffer, byteCount);
+    return new String(buffer.array(), offset, byteCount, UTF_8);
   }
 }

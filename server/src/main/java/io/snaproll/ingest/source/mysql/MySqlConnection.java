@@ -34,6 +34,7 @@ final class MySqlConnection implements AutoCloseable {
   static final int EOF_MARKER = 0xFE;
 
   private static final int MAX_EOF_BYTES = 8;
+  private static final byte QUIT_COMMAND = 1;
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final int QUERY_TIMEOUT_MILLIS = 30_000;
 
@@ -121,6 +122,11 @@ final class MySqlConnection implements AutoCloseable {
     for (ByteBuffer row = readMessage(); !isEof(row); row = readMessage()) {
       consumer.accept(row);
     }
+  }
+
+  /** Spares the server's log and its {@code Aborted_clients} an entry when this is closed. */
+  void endSession() throws IOException {
+    channel.write(() -> new byte[] {QUIT_COMMAND});
   }
 
   /** Sends a command whose response lasts until the connection is closed. */

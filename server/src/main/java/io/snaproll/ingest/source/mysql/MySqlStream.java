@@ -28,7 +28,7 @@ import java.util.concurrent.TimeUnit;
 final class MySqlStream implements ChangeStream {
   private static final int COMMIT_TIMEOUT_SECONDS = 3;
   private static final int MAX_QUOTED_SET_LENGTH = 200;
-  private static final long LOG_SIZE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private enum State {
     AWAITING_LAST_TRANSACTION,
@@ -49,7 +49,7 @@ final class MySqlStream implements ChangeStream {
 
   private long lastCommitMicros;
   private long unreadLogBytes;
-  private long nextLogSizeNanos = System.nanoTime();
+  private long nextStatusNanos = System.nanoTime();
 
   /** Takes over the connection of {@code session}. */
   MySqlStream(Session session, DroppedPartitionPolicy partitionPolicy, MySqlPosition start)
@@ -134,9 +134,10 @@ final class MySqlStream implements ChangeStream {
   /** The retained log is the part that is not yet read, which the server must not purge. */
   @Override
   public Lag measureLag() throws IOException {
-    if (System.nanoTime() - nextLogSizeNanos >= 0) {
+    if (System.nanoTime() - nextStatusNanos >= 0) {
+      requireSameServer();
       unreadLogBytes = measureUnreadLogBytes();
-      nextLogSizeNanos = System.nanoTime() + LOG_SIZE_INTERVAL_NANOS;
+      nextStatusNanos = System.nanoTime() + STATUS_INTERVAL_NANOS;
     }
     long lagMillis =
         state == State.IDLE
@@ -149,6 +150,21 @@ final class MySqlStream implements ChangeStream {
   public void close() {
     binlog.close();
     statusConnection.close();
+  }
+
+  /** A demoted primary may stay up, and would send heartbeats forever. */
+  private void requireSameServer() throws IOException {
+    MySqlConnection probe;
+    try {
+      probe = session.client().openConnection();
+    } catch (IOException _) {
+      // The open dump still works, for example at max_connections.
+      return;
+    }
+    try (probe) {
+      session.requireSameServer(probe);
+      probe.endSession();
+    }
   }
 
   private long measureUnreadLogBytes() throws IOException {

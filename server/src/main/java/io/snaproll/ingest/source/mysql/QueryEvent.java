@@ -43,7 +43,7 @@ record QueryEvent(String database, String bytes, long sqlMode, int clientCollati
     }
     String database = Buffers.readString(event, databaseLength);
     event.get();
-    String bytes = new String(event.array(), event.position(), event.remaining(), ISO_8859_1);
+    String bytes = new String(Buffers.readBytes(event, event.remaining()), ISO_8859_1);
     return new QueryEvent(database, bytes, sqlMode, collationId);
   }
 

@@ -29,15 +29,23 @@ record Session(
 
   MySqlConnection openConnectionToSameServer() throws IOException {
     MySqlConnection other = client.openConnection();
+    try {
+      requireSameServer(other);
+    } catch (IOException e) {
+      other.close();
+      throw e;
+    }
+    return other;
+  }
+
+  void requireSameServer(MySqlConnection other) throws IOException {
     String expectedUuid = catalog.getVariable("server_uuid");
     String uuid = other.queryValue("SELECT @@server_uuid");
     if (!uuid.equals(expectedUuid)) {
-      other.close();
       throw new IOException(
-          "the connection's url led to server %s and then to %s; it must lead to one at a time"
+          "the connection's url led to server %s, and now leads to %s"
               .formatted(expectedUuid, uuid));
     }
-    return other;
   }
 
   List<SourceTable> readTables() throws IOException {
