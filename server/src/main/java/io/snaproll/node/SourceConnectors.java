@@ -6,7 +6,7 @@ import io.snaproll.ingest.source.SourceConnector;
 import io.snaproll.ingest.source.SourceLimits;
 import io.snaproll.ingest.source.SourceService;
 import io.snaproll.ingest.source.SourceSettings;
-import io.snaproll.ingest.source.SourceStoppedException;
+import io.snaproll.ingest.source.mysql.MySqlConnector;
 import io.snaproll.ingest.source.postgres.PostgresConnector;
 import io.snaproll.schema.SourceDeclaration.Database;
 import java.util.Map;
@@ -30,13 +30,7 @@ public final class SourceConnectors {
   private static SourceConnector createConnector(Database database, SourceSettings settings) {
     return switch (database) {
       case POSTGRES -> new PostgresConnector(settings);
-      case MYSQL -> refuseDatabase(database, settings);
+      case MYSQL -> new MySqlConnector(settings);
     };
-  }
-
-  private static SourceConnector refuseDatabase(Database database, SourceSettings settings) {
-    throw new SourceStoppedException(
-        "source %s needs a connector for %s, which this release lacks"
-            .formatted(settings.sourceName(), database));
   }
 }

@@ -1,6 +1,7 @@
 package io.snaproll.acceptance.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.snaproll.acceptance.harness.Directories;
 import java.io.IOException;
@@ -11,6 +12,12 @@ import java.util.List;
 /** MySQL with GTIDs, whose primary writes binlog file 6 and whose replica writes file 1. */
 public final class MySqlDatabase extends SourceDatabase {
   public MySqlDatabase() throws IOException {}
+
+  /** Skips the test if MySQL is missing. */
+  static MySqlDatabase createIfInstalled() throws IOException {
+    assumeTrue(isInstalled("mysqld", "Ver 9."), "needs MySQL 9");
+    return new MySqlDatabase();
+  }
 
   @Override
   public String getName() {
@@ -66,7 +73,8 @@ public final class MySqlDatabase extends SourceDatabase {
 
   @Override
   String formatUrl(int port) {
-    return "jdbc:mysql://127.0.0.1:%d/?user=root&openTelemetry=DISABLED".formatted(port);
+    return "jdbc:mysql://127.0.0.1:%d/?user=root&openTelemetry=DISABLED&allowMultiQueries=true"
+        .formatted(port);
   }
 
   @Override

@@ -40,12 +40,12 @@ final class Follower implements ChangeSink {
   /** {@code columns} are those of the lake's table, without its version column. */
   Follower(MySqlServer server, String tableName, String columns) {
     connection = server.createSettings("");
-    String ddl = "CREATE TABLE t (version BIGINT NOT NULL, %s) WITH (version_column = 'version');";
+    String ddl =
+        "CREATE TABLE t (version BIGINT NOT NULL, %s) WITH (version_column = 'version');"
+            .formatted(columns);
     mapping =
         new TableMapping(
-            "",
-            tableName,
-            SchemaDefinition.capture(ddl.formatted(columns)).compile().tables().getFirst());
+            "", tableName, SchemaDefinition.capture(ddl).compile().tables().getFirst());
   }
 
   SourceConnector createConnector() {

@@ -1,6 +1,7 @@
 package io.snaproll.ingest.source.mysql;
 
 import static io.snaproll.cluster.LocalCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -26,7 +27,7 @@ final class MySqlServer implements AutoCloseable {
   /** Skips the test if MySQL 9 is not installed. */
   MySqlServer(Path directory) throws Exception {
     Process probe = new ProcessBuilder("env", "mysqld", "--version").start();
-    assumeTrue(new String(probe.getInputStream().readAllBytes(), "UTF-8").contains("Ver 9."));
+    assumeTrue(new String(probe.getInputStream().readAllBytes(), UTF_8).contains("Ver 9."));
     this.directory = Files.createDirectories(directory);
     try (ServerSocket socket = new ServerSocket(0)) {
       port = socket.getLocalPort();
