@@ -913,6 +913,24 @@ components:
           description: Nodes that were removed without a drain, until each returns or is drained.
           type: array
           items: { type: string }
+        stopped_kafka_partitions:
+          description: Up to 100 of each node, whose log has the errors.
+          type: array
+          items:
+            type: object
+            required: [node_id, position]
+            properties:
+              node_id: { type: string }
+              position:
+                description: The body of POST /v1/kafka/skips.
+                type: object
+                required: [table, topic, partition, offset, skip_count]
+                properties:
+                  table: { type: string }
+                  topic: { type: string }
+                  partition: { $ref: "#/components/schemas/Count" }
+                  offset: { $ref: "#/components/schemas/Count" }
+                  skip_count: { $ref: "#/components/schemas/Count" }
         shards:
           type: array
           items:

@@ -4,6 +4,6 @@ Found by an independent model tester, on three real brokers. After one consumed 
 
 **Cause.** Opening the deleted topic's partitions failed before each poll, so the consumer never noticed the deletion, and kept them.
 
-**Fix.** They stay closed, and are tried again every 3 s. The probe of the topics still reports the missing one.
+**Fix.** A node is assigned only the partitions of the topics that it can describe, which it tries every 3 s, and reports the others.
 
 **Test.** `KafkaFaultTest.deletedTopicDoesNotStallAnother`.

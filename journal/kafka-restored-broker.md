@@ -1,10 +1,20 @@
-# Kafka: a restored broker was not noticed
+# Kafka: continuing only behind a verified record
 
-Found by an independent model tester. A broker was restored from a cold backup and grew past the cursor while the node was down, and 100 records were passed.
+**Problem.** A broker was restored from a cold backup and grew past the cursor while the node was down, and 100 records were passed. Only the leader epoch was compared, and a restored broker uses its epochs again.
 
-Only the leader epoch was compared, and a restored broker uses its epochs again. The cursor now has a hash of the last record's timestamp, key and value. A reader fetches
-that record first, and stops if it differs, if another record lies before the cursor, or if the log ends there. A paused node could miss the restore as well,
-so every new connection of the consumer repeats the check. A skip continues at the oldest record, because the point of divergence is unknown.
+The cursor has a hash of the last record's timestamp, key and value. A reader fetches that record first, after each start and each new connection, since a paused node can miss a restore too.
+The hard case is that compaction has removed that record:
 
-If compaction has removed that offset, [timestamps are compared](kafka-restored-broker-after-compaction.md); a cursor of an earlier release has no hash until its next record.
-Each rebalance and reconnection fetches one batch again. `KafkaFaultTest.restoredBrokerStopsThePartition` shows it.
+| option | result |
+| --- | --- |
+| Continue | On a real broker, 99 of 350 rows were passed. |
+| Stop only if a record before the cursor has a later timestamp than all that were read | Missed when producers set old timestamps. |
+| Also stop if the absent record's key does not reappear | Missed when the restored log gets that key, and the records after the cursor were applied before the stop. |
+| Keep the hashes of several records | Passes no record, but cannot tell whether the absent ones were compacted or lost, and the table would keep lost ones. |
+| **Stop** | Chosen. The two histories give the same bytes, so both earlier fixes were guesses. |
+
+An absent record needs no operator if it precedes the partition's first offset: then no record is before the cursor, which the fetch confirms. That covers retention on an idle topic.
+Transaction markers and aborted records between the record and the cursor are fetched again, and must still yield nothing. A cursor that has passed only such offsets remembers where it began.
+
+**Cost.** A compacted topic needs a skip if a node is down for long enough that its last record is replaced and cleaned; `min.compaction.lag.ms` prevents that. The skip continues at the oldest record, because the point of divergence is unknown.
+Cursors of releases 1 and 2 have no hash until their next record. They continue as their release did, since stopping would ask every operator a question that none can answer.

@@ -4,10 +4,8 @@
 
 Offsets in Kafka's own store cannot be committed atomically with a lake's entry, and a paused consumer can write after it has lost its
 partition. Idempotency keys do not help, because the next consumer cuts other batches. So an offset is a
-[cursor](loading.md) that moves in the same entry as its rows, if it is still where they began. The consumer group only divides the
+[cursor](loading.md) that moves in the same entry as its rows, if it is still where they began. The [assignment](kafka-assignment.md) only divides the
 work, and every failure has one recovery: drop the uncommitted rows and seek to the cursors.
-
-Assigning partitions from the lake's membership would avoid the group, but every ingest node would need the same options. Not built.
 
 The consumer API does not expose topic ids, and continues in a recreated topic that has grown past the old offset. So the cursor has the id,
 and the admin client checks it after each fetch and before its commit. The cursor also passes transaction markers:

@@ -100,6 +100,13 @@
       <version>0.42.1</version>
     </dependency>
     <dependency>
+      <!-- The Kafka client needs it for SASL/OAUTHBEARER, but does not declare it. -->
+      <groupId>org.bitbucket.b_c</groupId>
+      <artifactId>jose4j</artifactId>
+      <version>0.9.6</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>dev.hardwood</groupId>
       <artifactId>hardwood-core</artifactId>
       <version>1.1.0.Beta3</version>

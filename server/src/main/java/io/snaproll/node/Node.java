@@ -5,6 +5,7 @@ import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.IngestService;
 import io.snaproll.ingest.kafka.CursorEraser;
+import io.snaproll.ingest.kafka.KafkaConsumers;
 import io.snaproll.ingest.kafka.KafkaStatistics;
 import io.snaproll.ingest.load.LoadService;
 import io.snaproll.lake.Member.Role;
@@ -38,6 +39,7 @@ public final class Node {
   private final RowLookups rowLookups;
   private final StartupGate startupGate;
   private final KafkaStatistics kafkaStatistics = new KafkaStatistics();
+  private final KafkaConsumers kafkaConsumers;
   private final Readiness readiness;
   private final Readiness requestReadiness;
   private volatile boolean warmingUp;
@@ -60,6 +62,12 @@ public final class Node {
     serve = hasRole(Role.SERVE) ? new ServeService(cluster, rollupStorage, checkpointMillis) : null;
     schemaRetry = new SchemaRetry(cluster.log(), cluster.lake().catalog());
     rowLookups = new RowLookups(cluster);
+    kafkaConsumers =
+        new KafkaConsumers(
+            cluster.transport(),
+            cluster.self(),
+            () -> cluster.state().getMembership(),
+            cluster.environment()::monotonicMillis);
     startupGate = new StartupGate(cluster);
     readiness =
         new Readiness(
@@ -107,6 +115,10 @@ public final class Node {
 
   public Cluster getCluster() {
     return cluster;
+  }
+
+  public KafkaConsumers getKafkaConsumers() {
+    return kafkaConsumers;
   }
 
   public KafkaStatistics getKafkaStatistics() {

@@ -59,6 +59,11 @@ public final class Node implements Endpoint, AutoCloseable {
     arguments.set(arguments.indexOf("--roles") + 1, roles);
   }
 
+  /** Takes effect at the next start. */
+  public void addArguments(Object... extraArguments) {
+    arguments.addAll(List.of(extraArguments));
+  }
+
   public Path getDataDirectory() {
     return dataDirectory;
   }

@@ -293,12 +293,22 @@ class DebeziumDifferentialTest {
       ddl.append(formatWorkloadDdl(table));
     }
     broker.createTopic(name + ".shop.signals", 1, Map.of());
+    // PostgreSQL's failover writes logical messages, which the connector sends to this topic.
+    broker.createTopic(name + ".message", 1, Map.of());
     broker.createTopic(name + ".shop.payments", 3, Map.of());
     broker.createTopic(name + ".shop.rekeyed", rekeyedPartitionCount, Map.of());
     broker.createTopic(
         name + ".shop.compacted",
         2,
-        Map.of("cleanup.policy", "compact", "segment.ms", "500", "min.cleanable.dirty.ratio", "0"));
+        Map.of(
+            "cleanup.policy",
+            "compact",
+            "segment.ms",
+            "500",
+            "min.cleanable.dirty.ratio",
+            "0",
+            "min.compaction.lag.ms",
+            "60000"));
     try (SourceWorkload workload = new SourceWorkload(database, random, commitCount)) {
       workload.waitForCommits(COMMITS_AROUND_FAULT);
       putConnector(name);
@@ -393,8 +403,7 @@ class DebeziumDifferentialTest {
         Cluster.builder("debezium-" + name)
             .setSchema(Files.writeString(directory.resolve("schema.sql"), ddl))
             .addNodes(1)
-            .addNodeArguments(
-                "--kafka-config", broker.writeClientConfig(Map.of("group.instance.id", "node")));
+            .addNodeArguments("--kafka-config", broker.writeClientConfig(Map.of()));
     tables.forEach(
         table ->
             builder.addNodeArguments("--kafka-debezium", name + ".shop." + table + "=" + table));

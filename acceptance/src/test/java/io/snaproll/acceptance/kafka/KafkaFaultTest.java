@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -52,7 +53,6 @@ class KafkaFaultTest {
   @TempDir private Path directory;
   @AutoClose private KafkaBroker broker;
   private long recordAgeMillis;
-  private long keyedEndOffset;
 
   @BeforeEach
   void startBroker() throws IOException {
@@ -76,7 +76,7 @@ class KafkaFaultTest {
     }
   }
 
-  /** With current timestamps, key 3 reappears, so only the timestamps reveal the restore. */
+  /** Key 3 reappears, and with old timestamps the topic looks as if it was only compacted. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void restoredBrokerStopsThePartitionAfterCompactionOfTheLastReadOffset(boolean hasOldTimestamps)
@@ -102,16 +102,47 @@ class KafkaFaultTest {
             produceKeyedRows(5);
             return readNextOffset("keyed", 2) > 2;
           });
-      if (!hasOldTimestamps) {
-        produceKeyedRows(3);
-      }
+      produceKeyedRows(3);
       cluster.startAllNodes();
       waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 1);
-      long stopOffset = hasOldTimestamps ? keyedEndOffset : 3;
-      postSkip(cluster, "'topic':'keyed','offset':" + stopOffset).requireStatus(204);
+      postSkip(cluster, "'topic':'keyed','offset':3").requireStatus(204);
       waitUntil(
           "the view has all 6 keys",
           () -> cluster.getClient(0).queryRollup("c").getRows().equals("[[1,6]]"));
+    }
+  }
+
+  @Test
+  void restartsNeedNoSkipAfterTransactionMarkersOrRetention() throws IOException {
+    try (KafkaProducer<String, String> producer =
+            broker.createProducer(Map.of("transactional.id", "t", "max.block.ms", "180000"));
+        Cluster cluster = startCluster()) {
+      producer.initTransactions();
+      // Each round adds a record, an aborted one and their markers.
+      List<Long> firstOffsets = List.of(0L, 5L, 11L, 16L, 16L);
+      for (int id = 0; id < firstOffsets.size(); id++) {
+        for (boolean commits : List.of(true, false)) {
+          producer.beginTransaction();
+          KafkaBroker.await(
+              producer.send(new ProducerRecord<>("rows", formatJson("{'id':%d,'v':1}", id))));
+          if (commits) {
+            producer.commitTransaction();
+          } else {
+            producer.abortTransaction();
+          }
+        }
+        String expected = "at offset " + 4 * (id + 1);
+        waitUntil(
+            "the cursor is " + expected,
+            () -> postSkip(cluster, "'topic':'rows','offset':99").body().contains(expected));
+        waitForMetric(cluster, "snaproll_events_total", id + 1);
+        cluster.killAllNodes();
+        RecordsToDelete records = RecordsToDelete.beforeOffset(firstOffsets.get(id));
+        KafkaBroker.await(
+            broker.getAdmin().deleteRecords(Map.of(new TopicPartition("rows", 0), records)).all());
+        cluster.startAllNodes();
+      }
+      assertThat(cluster.getNode(0).readLog()).doesNotContain("Stopped a Kafka partition");
     }
   }
 
@@ -307,20 +338,21 @@ class KafkaFaultTest {
     try (KafkaProducer<String, String> producer = broker.createProducer(Map.of());
         Cluster cluster = createBuilder("--kafka-debezium=changes=t").startCluster()) {
       produceChange(producer, 1, "deleted");
-      waitForMetric(cluster, "snaproll_events_total", 1);
+      produceChange(producer, 3, "verified");
+      waitForMetric(cluster, "snaproll_events_total", 2);
       assertThat(cluster.getNode(0).terminateProcess()).isZero();
       KafkaBroker.await(producer.send(new ProducerRecord<>("changes", formatKey(1), null)));
       waitUntil(
           "compaction removes the tombstone",
           () -> {
-            produceChange(producer, 2, "kept");
-            return readNextOffset("changes", 0) > 1;
+            produceChange(producer, 4, "kept");
+            return readNextOffset("changes", 2) > 2;
           });
       cluster.startAllNodes();
       waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 1);
-      String skip = formatJson("{'table':'t','topic':'changes','partition':0,'offset':1}");
+      String skip = formatJson("{'table':'t','topic':'changes','partition':0,'offset':2}");
       cluster.getClient(0).sendWithRetries("POST", "/v1/kafka/skips", skip).requireStatus(204);
-      waitForMetric(cluster, "snaproll_events_total", 2);
+      waitForMetric(cluster, "snaproll_events_total", 3);
       waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 0);
     }
   }
@@ -390,7 +422,7 @@ class KafkaFaultTest {
         long timestampMillis = System.currentTimeMillis() - recordAgeMillis;
         ProducerRecord<String, String> record =
             new ProducerRecord<>("keyed", 0, timestampMillis, formatKey(id), row);
-        keyedEndOffset = KafkaBroker.await(producer.send(record)).offset() + 1;
+        KafkaBroker.await(producer.send(record));
       }
     }
   }

@@ -44,9 +44,6 @@ import org.junit.jupiter.api.Test;
 
 /** Nodes that consume a real broker. */
 class KafkaIngestTest {
-  private static final Map<String, String> SHORT_SESSION =
-      Map.of("session.timeout.ms", "3000", "heartbeat.interval.ms", "300");
-
   @AutoClose private static KafkaBroker broker;
   @AutoClose private static Cluster cluster;
   private static ApiClient client;
@@ -77,7 +74,7 @@ class KafkaIngestTest {
         "--kafka-epoch-unit=extended=milliseconds");
     broker.createTopic("exactly-once", 1, Map.of());
     builder.addNodeArguments("--kafka-debezium", "exactly-once=orders");
-    builder.addNodeArguments("--kafka-config", broker.writeClientConfig(SHORT_SESSION));
+    builder.addNodeArguments("--kafka-config", broker.writeClientConfig(Map.of()));
     cluster = builder.startCluster();
     client = cluster.getClient(0);
   }
@@ -93,7 +90,7 @@ class KafkaIngestTest {
                 "--kafka-json",
                 "orders=orders",
                 "--kafka-config",
-                broker.writeClientConfig(SHORT_SESSION))
+                broker.writeClientConfig(Map.of()))
             .startCluster()) {
       AtomicBoolean stopped = new AtomicBoolean();
       CompletableFuture<Integer> producedCount =
@@ -234,6 +231,9 @@ class KafkaIngestTest {
     produceChange("c", "u", 610, 200);
     produceChange("c", "c", 600, 100);
     waitForTotal(client, 3, 212);
+    waitUntil(
+        "the cursor passes the repeated change",
+        () -> postSkip("changes", 1000).body().contains("at offset 6"));
 
     cluster.killAllNodes();
     produceChange("b", "d", 700, 0);
@@ -273,7 +273,8 @@ class KafkaIngestTest {
               .noneMatch(record -> record.offset() == 4 || record.offset() == 5);
         });
     cluster.startAllNodes();
-    waitForTotal(client, 2, 1300);
+    waitForStop("replayed", 4, "compaction has removed the last record");
+    skipAndWaitForTotal("replayed", 4, 2, 1300);
 
     produceChange("replayed", "3", "u", 700, 333);
     produceChange("replayed", "4", "r", 800, 10_000);
@@ -369,7 +370,7 @@ class KafkaIngestTest {
   }
 
   private static void waitForStop(String topic, long offset, String error) {
-    String position = formatPosition(topic, offset).replace("\"", "\\\"");
+    String position = formatPosition(topic, offset).replace("\"", "\\\"").replace('}', ',');
     waitUntil(
         "the log has " + position + " and " + error,
         () -> readLog().lines().anyMatch(line -> line.contains(position) && line.contains(error)));

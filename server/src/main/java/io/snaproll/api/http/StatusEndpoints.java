@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Peers.ServeProgress;
 import io.snaproll.common.RequestException;
+import io.snaproll.ingest.kafka.KafkaConsumers.StoppedPartition;
 import io.snaproll.ingest.source.SourceStatus;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Verification;
@@ -66,6 +67,7 @@ final class StatusEndpoints {
       List<SourceSummary> sources,
       List<NodeStatus> nodes,
       List<String> missingNodeIds,
+      List<StoppedPartition> stoppedKafkaPartitions,
       List<ShardStatus> shards) {}
 
   private final Node node;
@@ -111,6 +113,7 @@ final class StatusEndpoints {
             new NodeSourceLake(node).listStatuses().stream().map(SourceSummary::new).toList(),
             members.stream().map(this::describe).toList(),
             cluster.state().getMembership().missingMembers().stream().map(Member::nodeId).toList(),
+            node.getKafkaConsumers().listStoppedPartitions(),
             shards),
         shards.size() * SHARD_STATUS_BYTES,
         limits);

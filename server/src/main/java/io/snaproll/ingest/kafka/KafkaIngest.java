@@ -6,6 +6,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.ingest.kafka.KafkaConsumers.Mapping;
+import io.snaproll.ingest.kafka.Topics.Topic;
 import io.snaproll.lake.CursorUpdate;
 import io.snaproll.lake.Outcome;
 import io.snaproll.runtime.Environment;
@@ -14,17 +16,20 @@ import io.snaproll.schema.RowBatch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -34,12 +39,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Consumes Kafka topics into the lake, each record once. Rows commit together with the cursors of
- * their partitions, and only if those are where the rows began, so the consumer group merely
- * divides the work: two nodes that both read a partition cannot both commit it. After any failure
- * the uncommitted rows are dropped and reading starts again at the cursors.
+ * their partitions, and only if those are where the rows began, so the assignment merely divides
+ * the work: two nodes that both read a partition cannot both commit it. After any failure the
+ * uncommitted rows are dropped and reading starts again at the cursors.
  *
  * <p>One thread parses the next commit's rows while the last is in flight, and stops polling once
- * they are enough. A node that cannot commit leaves the group, so that others get its partitions.
+ * they are enough. A node announces only the topics that it can describe, and none while it cannot
+ * commit, so that others get their partitions.
  */
 public final class KafkaIngest implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaIngest.class);
@@ -50,11 +56,11 @@ public final class KafkaIngest implements AutoCloseable {
   /** Above the timeout of a commit, so that consecutive timeouts count as one stall. */
   private static final long MAX_FAILURE_INTERVAL_MILLIS = 30_000;
 
-  private static final Duration MIN_REJOIN_DELAY = Duration.ofSeconds(2);
-  private static final Duration MAX_REJOIN_DELAY = Duration.ofSeconds(30);
+  private static final Duration MIN_RESUME_DELAY = Duration.ofSeconds(2);
+  private static final Duration MAX_RESUME_DELAY = Duration.ofSeconds(30);
   private static final long MIN_COMMIT_INTERVAL_MILLIS = 20;
-  private static final long STATISTICS_INTERVAL_MILLIS = 250;
-  private static final long PROBE_INTERVAL_MILLIS = 30_000;
+  private static final long ASSIGNMENT_INTERVAL_MILLIS = 500;
+  private static final long DESCRIBE_INTERVAL_MILLIS = 3_000;
   private static final Duration BUSY_POLL_TIMEOUT = Duration.ofMillis(5);
   private static final Duration IDLE_POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
@@ -73,8 +79,8 @@ public final class KafkaIngest implements AutoCloseable {
   private final Admin admin;
   private final @Nullable DeadLetters deadLetters;
   private final Partitions partitions;
-  private final GroupMembership groupMembership;
-  private final SharedGroupMonitor sharedGroupMonitor;
+  private final KafkaConsumers consumers;
+  private final Topics topics;
   private final FailureLog failureLog;
   private final CountDownLatch closeRequested = new CountDownLatch(1);
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -86,7 +92,7 @@ public final class KafkaIngest implements AutoCloseable {
   /** Shrinks while commits are refused for overload, so that none is too large to be admitted. */
   private long maxPendingBytes = MAX_PENDING_BYTES;
 
-  private Duration rejoinDelay = MIN_REJOIN_DELAY;
+  private Duration resumeDelay = MIN_RESUME_DELAY;
 
   /** When the commit in flight began, and when the first of the consecutive failed ones did. */
   private @Nullable Long commitStartMillis;
@@ -95,22 +101,25 @@ public final class KafkaIngest implements AutoCloseable {
   private long lastFailureMillis;
   private CompletableFuture<?> commit = CompletableFuture.completedFuture(null);
   private long nextCommitMillis = Long.MIN_VALUE;
-  private long nextProbeMillis = Long.MIN_VALUE;
-  private long nextStatisticsMillis = Long.MIN_VALUE;
+  private long nextDescribeMillis = Long.MIN_VALUE;
+  private long nextAssignmentMillis = Long.MIN_VALUE;
+  private Map<String, Topic> topicsByName = Map.of();
 
   /** Throws IllegalArgumentException for properties that the Kafka client refuses. */
   public KafkaIngest(
-      Cluster cluster, KafkaSettings settings, Sink sink, KafkaStatistics statistics) {
+      Cluster cluster,
+      KafkaSettings settings,
+      Sink sink,
+      KafkaConsumers consumers,
+      KafkaStatistics statistics) {
+    this.consumers = consumers;
     this.cluster = cluster;
     this.settings = settings;
     this.sink = sink;
     this.statistics = statistics;
     environment = cluster.environment();
     failureLog = new FailureLog(environment);
-    Map<String, Object> properties =
-        settings.buildClientProperties(cluster.lake().config().lakeId(), cluster.self().nodeId());
-    groupMembership = new GroupMembership(cluster);
-    properties.put(ClusterAssignor.MEMBERSHIP_PROPERTY, groupMembership);
+    Map<String, Object> properties = settings.buildClientProperties(cluster.self().nodeId());
     String deadLetterTopic = settings.deadLetterTopic();
     try {
       consumer = new KafkaConsumer<>(properties, keyDeserializer, valueDeserializer);
@@ -121,11 +130,11 @@ public final class KafkaIngest implements AutoCloseable {
       throw new IllegalArgumentException(
           "--kafka-config: " + Throwables.getRootCause(e).getMessage(), e);
     }
-    partitions = new Partitions(cluster, settings, consumer, admin, deadLetters);
-    sharedGroupMonitor = new SharedGroupMonitor(cluster, groupMembership, admin);
+    topics = new Topics(admin);
+    partitions = new Partitions(cluster, settings, consumer, admin, topics, deadLetters);
   }
 
-  /** Joins the consumer group once {@code ready}, so that a node that catches up holds nothing. */
+  /** Takes partitions once {@code ready}, so that a node that catches up holds nothing. */
   public void start(BooleanSupplier ready) {
     environment.createExecutor("kafka", 1).execute(() -> consumeUntilClosed(ready));
   }
@@ -134,8 +143,9 @@ public final class KafkaIngest implements AutoCloseable {
     while (closeRequested.getCount() > 0) {
       if (ready.getAsBoolean()) {
         consumeUntilStalled();
-        var _ = Uninterruptibles.awaitUninterruptibly(closeRequested, rejoinDelay);
-        rejoinDelay = Comparators.min(rejoinDelay.multipliedBy(2), MAX_REJOIN_DELAY);
+        releasePartitions();
+        var _ = Uninterruptibles.awaitUninterruptibly(closeRequested, resumeDelay);
+        resumeDelay = Comparators.min(resumeDelay.multipliedBy(2), MAX_RESUME_DELAY);
       } else {
         var _ = Uninterruptibles.awaitUninterruptibly(closeRequested, RETRY_INTERVAL);
       }
@@ -149,7 +159,6 @@ public final class KafkaIngest implements AutoCloseable {
   }
 
   private void consumeUntilStalled() {
-    consumer.subscribe(settings.sourcesByTopic().keySet(), new RebalanceListener());
     stallStartMillis = null;
     while (closeRequested.getCount() > 0) {
       try {
@@ -158,12 +167,16 @@ public final class KafkaIngest implements AutoCloseable {
       } catch (KafkaException e) {
         reportFailure(e);
         rewind();
+        nextDescribeMillis = Long.MIN_VALUE;
+        nextAssignmentMillis = Long.MIN_VALUE;
       } catch (RequestException e) {
         boolean stalled = recordRefusal(e);
         rewind();
         // Overload is the whole cluster's, so another node would not do better.
         if (stalled && e.code() != ErrorCode.OVERLOADED) {
-          leaveGroup(e);
+          LOG.atWarn()
+              .addKeyValue("error", e.detail())
+              .log("Releasing the Kafka partitions, because this node cannot commit");
           return;
         }
       }
@@ -190,21 +203,25 @@ public final class KafkaIngest implements AutoCloseable {
     return stalled;
   }
 
-  private void leaveGroup(RequestException refusal) {
-    LOG.atWarn()
-        .addKeyValue("error", refusal.detail())
-        .log("Leaving the Kafka consumer group, because this node cannot commit");
-    try {
-      consumer.unsubscribe();
-    } catch (KafkaException e) {
-      reportFailure(e);
-    }
+  private void releasePartitions() {
+    consumers.announce(Set.of(), List.of());
+    rewind();
+    partitions.assign(Set.of(), Map.of());
     partitions.updateStatistics(statistics);
   }
 
   private void consumeOnce() {
-    long nowMillis = environment.monotonicMillis();
-    if (pendingBytes >= maxPendingBytes || (commit.isDone() && nowMillis >= nextCommitMillis)) {
+    if (environment.monotonicMillis() >= nextAssignmentMillis) {
+      updateAssignment();
+      partitions.updateStatistics(statistics);
+      nextAssignmentMillis = environment.monotonicMillis() + ASSIGNMENT_INTERVAL_MILLIS;
+    }
+    if (consumer.assignment().isEmpty()) {
+      var _ = Uninterruptibles.awaitUninterruptibly(closeRequested, IDLE_POLL_TIMEOUT);
+      return;
+    }
+    if (pendingBytes >= maxPendingBytes
+        || (commit.isDone() && environment.monotonicMillis() >= nextCommitMillis)) {
       awaitCommit();
       partitions.openReaders();
       startCommit();
@@ -213,27 +230,34 @@ public final class KafkaIngest implements AutoCloseable {
     valueDeserializer.startPoll(maxPendingBytes / 2);
     partitions.poll(
         pendingBatches.isEmpty() ? IDLE_POLL_TIMEOUT : BUSY_POLL_TIMEOUT, this::addBatch);
-    if (nowMillis >= nextStatisticsMillis) {
-      nextStatisticsMillis = nowMillis + STATISTICS_INTERVAL_MILLIS;
-      partitions.updateStatistics(statistics);
-      sharedGroupMonitor.checkIfDue(consumer.groupMetadata(), this::reportFailure);
-      if (groupMembership.requiresRebalance()) {
-        consumer.enforceRebalance("the cluster has a new ingest node");
-      }
+  }
+
+  private void updateAssignment() {
+    if (environment.monotonicMillis() >= nextDescribeMillis) {
+      topicsByName = topics.fetchTopics(settings.sourcesByTopic().keySet(), this::reportFailure);
+      nextDescribeMillis = environment.monotonicMillis() + DESCRIBE_INTERVAL_MILLIS;
     }
-    if (nowMillis >= nextProbeMillis) {
-      probeTopics();
-      nextProbeMillis = environment.monotonicMillis() + PROBE_INTERVAL_MILLIS;
+    consumers.announce(
+        topicsByName.keySet().stream().map(this::createMapping).collect(Collectors.toSet()),
+        partitions.listStopPositions());
+    Set<TopicPartition> owned = new HashSet<>();
+    topicsByName.forEach(
+        (name, topic) ->
+            IntStream.range(0, topic.partitionCount())
+                .filter(index -> consumers.ownsPartition(createMapping(name), index))
+                .forEach(index -> owned.add(new TopicPartition(name, index))));
+    Map<String, Topic> ownedTopics = new HashMap<>(topicsByName);
+    ownedTopics
+        .keySet()
+        .retainAll(owned.stream().map(TopicPartition::topic).collect(Collectors.toSet()));
+    if (!partitions.hasAssignment(owned, ownedTopics)) {
+      rewind();
+      partitions.assign(owned, ownedTopics);
     }
   }
 
-  /** To the consumer, an unreachable broker or a missing topic looks like an idle topic. */
-  private void probeTopics() {
-    try {
-      settings.sourcesByTopic().keySet().forEach(partitions::fetchTopic);
-    } catch (KafkaException e) {
-      reportFailure(e);
-    }
+  private Mapping createMapping(String topic) {
+    return new Mapping(topic, settings.getSource(topic).table());
   }
 
   private void addBatch(RowBatch batch) {
@@ -267,7 +291,7 @@ public final class KafkaIngest implements AutoCloseable {
     if (commitStartMillis != null) {
       commitStartMillis = null;
       stallStartMillis = null;
-      rejoinDelay = MIN_REJOIN_DELAY;
+      resumeDelay = MIN_RESUME_DELAY;
       maxPendingBytes = Math.min(MAX_PENDING_BYTES, maxPendingBytes + maxPendingBytes / 4);
     }
   }
@@ -287,23 +311,10 @@ public final class KafkaIngest implements AutoCloseable {
     failureLog.report("ingest from Kafka", new IOException(failure.getMessage(), failure));
   }
 
-  /** Leaves the consumer group, so that other nodes take over at once. */
+  /** Releases the partitions, so that other nodes take over at once. */
   @Override
   public void close() {
     closeRequested.countDown();
     var _ = Uninterruptibles.awaitUninterruptibly(closed, CLOSE_TIMEOUT);
-  }
-
-  private final class RebalanceListener implements ConsumerRebalanceListener {
-    @Override
-    public void onPartitionsRevoked(Collection<TopicPartition> revoked) {
-      rewind();
-      partitions.removeRevoked(revoked);
-    }
-
-    @Override
-    public void onPartitionsAssigned(Collection<TopicPartition> assigned) {
-      partitions.pauseAssigned(assigned);
-    }
   }
 }

@@ -35,11 +35,6 @@ public final class KafkaPosition {
     }
   }
 
-  /**
-   * No record that was read from {@code firstOffset} on has a timestamp above {@code maxMillis}.
-   */
-  record TimestampBound(long firstOffset, long maxMillis) {}
-
   /** Tells a recreated topic from the one that {@link #offset} belongs to. */
   String topicId = "";
 
@@ -52,14 +47,8 @@ public final class KafkaPosition {
   /** Reveals a broker that was restored from a backup, which uses its leader epochs again. */
   @Nullable RecordDigest lastRecord;
 
-  /** Reveals such a broker if compaction has removed the offset of {@link #lastRecord}. */
-  @Nullable TimestampBound timestampBound;
-
-  /** Of the key of {@link #lastRecord}, if only a later record of that key can compact it. */
-  @Nullable Long lastKeyHash;
-
-  /** Of the key of such a record that is absent, until that later record is read. */
-  @Nullable Long awaitedKeyHash;
+  /** Without {@link #lastRecord}: no record was found from this offset to {@link #offset}. */
+  @Nullable Long startOffset;
 
   /** The partition has lost records that were read, and may have others from this offset on. */
   @Nullable Long divergentOffset;
@@ -105,6 +94,7 @@ public final class KafkaPosition {
     KafkaPosition position = new KafkaPosition();
     position.topicId = topicId;
     position.offset = offset;
+    position.startOffset = offset;
     return position;
   }
 
@@ -191,30 +181,10 @@ public final class KafkaPosition {
   }
 
   void advancePast(List<ConsumerRecord<byte[], byte[]>> records) {
-    long maxMillis = records.stream().mapToLong(ConsumerRecord::timestamp).max().orElseThrow();
-    timestampBound =
-        timestampBound == null
-            ? new TimestampBound(offset, maxMillis)
-            : new TimestampBound(
-                timestampBound.firstOffset, Math.max(timestampBound.maxMillis, maxMillis));
     ConsumerRecord<byte[], byte[]> last = records.getLast();
     advance(last.offset() + 1, last.leaderEpoch().orElse(null));
     lastRecord = RecordDigest.compute(last);
-    lastKeyHash = last.value() == null ? null : hashKey(last);
-    if (awaitedKeyHash != null
-        && records.stream().map(KafkaPosition::hashKey).anyMatch(awaitedKeyHash::equals)) {
-      awaitedKeyHash = null;
-    }
-  }
-
-  /** Records that unread records may be lost, so that no key must reappear. */
-  void clearKeyHashes() {
-    lastKeyHash = null;
-    awaitedKeyHash = null;
-  }
-
-  private static @Nullable Long hashKey(ConsumerRecord<byte[], byte[]> record) {
-    return record.key() == null ? null : DebeziumDecoder.hashKey(record.key());
+    startOffset = null;
   }
 
   void advance(long nextOffset, @Nullable Integer nextLeaderEpoch) {

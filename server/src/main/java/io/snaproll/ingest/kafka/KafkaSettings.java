@@ -1,8 +1,9 @@
 package io.snaproll.ingest.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.snaproll.ingest.parse.ParseOptions;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,8 +22,6 @@ public record KafkaSettings(
   public record Source(String table, boolean debezium, ParseOptions options) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSettings.class);
-  private static final List<String> ASSIGNOR_PROPERTY_NAMES =
-      List.of("group.protocol", "group.remote.assignor", "partition.assignment.strategy");
 
   private static final Map<String, String> REQUIRED_PROPERTIES =
       Map.of(
@@ -35,7 +34,6 @@ public record KafkaSettings(
 
   private static final Map<String, String> DEFAULT_PROPERTIES =
       Map.of(
-          "session.timeout.ms", "10000",
           "max.poll.records", "5000",
           "fetch.max.bytes", "16777216",
           "receive.buffer.bytes", "-1",
@@ -60,26 +58,28 @@ public record KafkaSettings(
     }
   }
 
+  Source getSource(String topic) {
+    return requireNonNull(sourcesByTopic.get(topic));
+  }
+
   int countDebeziumTopics() {
     return (int) sourcesByTopic.values().stream().filter(Source::debezium).count();
   }
 
   /** Returns the properties of the consumer, the producer and the admin client alike. */
-  Map<String, Object> buildClientProperties(String lakeId, String nodeId) {
+  Map<String, Object> buildClientProperties(String nodeId) {
     Map<String, Object> all = new HashMap<>(DEFAULT_PROPERTIES);
-    all.put("group.id", "snaproll-" + lakeId);
     all.put("client.id", "snaproll-" + nodeId);
-    all.putAll(properties);
-    // Any other assignor would divide the partitions between a lake and its copy.
-    for (String name : ASSIGNOR_PROPERTY_NAMES) {
-      if (all.remove(name) != null) {
-        LOG.atWarn()
-            .addKeyValue("property", name)
-            .log("Ignoring a property of --kafka-config, because the nodes assign the partitions");
-      }
-    }
-    all.put("group.protocol", "classic");
-    all.put("partition.assignment.strategy", ClusterAssignor.class.getName());
+    properties.forEach(
+        (name, value) -> {
+          if (name.startsWith("group.")) {
+            LOG.atWarn()
+                .addKeyValue("property", name)
+                .log("Ignoring a property of --kafka-config, because nodes join no consumer group");
+          } else {
+            all.put(name, value);
+          }
+        });
     all.putAll(REQUIRED_PROPERTIES);
     return all;
   }

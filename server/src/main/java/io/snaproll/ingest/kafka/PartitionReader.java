@@ -6,7 +6,6 @@ import com.google.common.collect.Lists;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.kafka.DebeziumDecoder.Output;
 import io.snaproll.ingest.kafka.KafkaPosition.RecordDigest;
-import io.snaproll.ingest.kafka.KafkaPosition.TimestampBound;
 import io.snaproll.ingest.parse.EventFormat;
 import io.snaproll.ingest.parse.EventParser;
 import io.snaproll.ingest.parse.ParseOptions;
@@ -27,7 +26,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -60,7 +58,7 @@ final class PartitionReader {
 
   private int checkedSchemaVersion = -1;
 
-  /** Whether the next fetch starts at the last record that was read. */
+  /** Whether the last record that was read is still to be fetched again. */
   private boolean expectsLastRecord;
 
   private boolean keyRecoveryStarted;
@@ -94,6 +92,9 @@ final class PartitionReader {
       return new OffsetAndMetadata(
           position.lastRecord.offset(), Optional.ofNullable(position.leaderEpoch), "");
     }
+    if (position.startOffset != null) {
+      return new OffsetAndMetadata(position.startOffset);
+    }
     if (position.lacksChangeOrder()) {
       return new OffsetAndMetadata(findRecoveryStart(firstOffset));
     }
@@ -117,65 +118,32 @@ final class PartitionReader {
     return findRecoveryStart(firstOffset);
   }
 
-  /** Awaits the last read record's key if a fetch of these offsets has passed that record. */
-  void awaitCompactedKey(
-      List<ConsumerRecord<byte[], byte[]>> records, long fetchOffset, long nextOffset) {
-    RecordDigest last = position.lastRecord;
-    if (last != null
-        && position.awaitedKeyHash == null
-        && fetchOffset <= last.offset()
-        && last.offset() < nextOffset
-        && records.stream().noneMatch(record -> record.offset() == last.offset())) {
-      position.awaitedKeyHash = position.lastKeyHash;
-    }
-  }
-
   /**
-   * Returns an earlier offset to fetch from, or null. That is needed if {@code records} lack the
-   * last record that was read, and an offset before it has a later timestamp than all that were
-   * read. Only a fetch tells whether that is a transaction marker or an aborted record.
-   *
-   * @param offsetByTimestamp returns the first offset with at least that timestamp
+   * Returns whether the partition may still be the one that was read: before the position, a fetch
+   * up to {@code nextOffset} has the last record that was read, and no other. That record may be
+   * absent only if it precedes the partition's first offset.
    */
-  @Nullable Long findRecheckOffset(
-      List<ConsumerRecord<byte[], byte[]>> records, LongUnaryOperator offsetByTimestamp) {
-    RecordDigest last = expectsLastRecord ? position.lastRecord : null;
-    expectsLastRecord = false;
-    TimestampBound bound = position.timestampBound;
-    if (last == null
-        || bound == null
-        || (!records.isEmpty() && records.getFirst().offset() == last.offset())) {
-      return null;
-    }
-    long offset =
-        Math.max(
-            bound.firstOffset(),
-            offsetByTimestamp.applyAsLong(
-                Math.clamp(bound.maxMillis(), -1, Long.MAX_VALUE - 1) + 1));
-    return offset < last.offset() ? offset : null;
-  }
-
-  /**
-   * Returns the offset from which the partition may have other records than were read, or null. The
-   * last record that was read may be absent, because retention or compaction has removed it.
-   */
-  @Nullable Long findDivergentOffset(
-      List<ConsumerRecord<byte[], byte[]>> records, LongSupplier firstOffset) {
+  boolean verifyFetch(
+      List<ConsumerRecord<byte[], byte[]>> records, long nextOffset, LongSupplier firstOffset) {
     RecordDigest last = position.lastRecord;
-    TimestampBound bound = position.timestampBound;
+    if (last == null && position.startOffset == null) {
+      // Formats 1 and 2 recorded nothing to compare.
+      return true;
+    }
     for (ConsumerRecord<byte[], byte[]> record : records) {
-      if (last == null || record.offset() >= position.offset) {
+      if (record.offset() >= position.offset) {
         break;
       }
-      if (record.offset() >= last.offset()
-          ? !RecordDigest.compute(record).equals(last)
-          : bound != null
-              && record.offset() >= bound.firstOffset()
-              && record.timestamp() > bound.maxMillis()) {
-        return firstOffset.getAsLong();
+      if (!RecordDigest.compute(record).equals(last)) {
+        return false;
       }
+      expectsLastRecord = false;
     }
-    return null;
+    if (last == null || !expectsLastRecord || nextOffset <= last.offset()) {
+      return true;
+    }
+    expectsLastRecord = false;
+    return last.offset() < firstOffset.getAsLong();
   }
 
   /** Records a key update without its create, at which {@link #checkState} then stops. */
@@ -281,7 +249,6 @@ final class PartitionReader {
               .formatted(gapOffset, retention.get().toMillis()),
           position.offset);
       position.readStartMillis = nowMillis;
-      position.clearKeyHashes();
     }
   }
 
@@ -325,8 +292,7 @@ final class PartitionReader {
     position.topicId = topicId;
     position.advance(nextOffset, null);
     position.lastRecord = null;
-    position.timestampBound = null;
-    position.clearKeyHashes();
+    position.startOffset = nextOffset;
     updateState(
         state -> {
           state.sequencer.recordLoss();
@@ -454,6 +420,9 @@ final class PartitionReader {
       Table table,
       ParseOptions options,
       Consumer<RowBatch> output) {
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      BinaryFormats.checkNotBinary(record.value());
+    }
     if (source.debezium()) {
       decodeRows(schema, output, (state, rows) -> decodeRecords(records, table, state, rows));
     } else if (records.stream().anyMatch(record -> record.value() == null)) {

@@ -1,24 +1,22 @@
 package io.snaproll.ingest.kafka;
 
+import static io.snaproll.ingest.kafka.Topics.REQUEST_TIMEOUT;
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.google.common.base.Throwables;
 import com.google.common.collect.MoreCollectors;
 import com.google.common.collect.Sets;
-import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.Json;
 import io.snaproll.common.RequestException;
+import io.snaproll.ingest.kafka.KafkaConsumers.StopPosition;
+import io.snaproll.ingest.kafka.Topics.Topic;
 import io.snaproll.lake.CursorUpdate;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,68 +25,48 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.DescribeTopicsOptions;
-import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The partitions that the consumer group has assigned to this node. One is fetched only while it
- * has a reader, which starts at the lake's cursor, and is not stopped. A stopped one is opened
- * again every few seconds, so it continues once its cause is gone. The consumer's thread owns it.
+ * The partitions that are assigned to this node. One is fetched only while it has a reader, which
+ * starts at the lake's cursor, and is not stopped. A stopped one is opened again every few seconds,
+ * so it continues once its cause is gone. The consumer's thread owns it.
  */
 final class Partitions {
   private static final Logger LOG = LoggerFactory.getLogger(Partitions.class);
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final long RETRY_INTERVAL_MILLIS = 3_000;
   private static final long IDLE_MILLIS = 3_000;
-
-  /** The body of {@code POST /v1/kafka/skips}. */
-  private record Skip(
-      String table,
-      String topic,
-      int partition,
-      long offset,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int skipCount) {}
-
-  record Topic(String id, int partitionCount) {}
 
   /** With {@code ofState}, no record is its cause, and opening the partition checks for it. */
   private record Stop(
       long offset, String reason, long retryMillis, boolean ofState, boolean assumesCompaction) {}
 
-  private record StopReport(String error, Skip position) {}
+  private record StopReport(String error, StopPosition position) {}
 
   private final Cluster cluster;
   private final KafkaSettings settings;
   private final KafkaConsumer<byte[], byte[]> consumer;
-  private final Admin admin;
+  private final Topics topics;
   private final DeleteRetentions deleteRetentions;
   private final @Nullable DeadLetters deadLetters;
 
-  private final Set<TopicPartition> assigned = new HashSet<>();
+  private Set<TopicPartition> assigned = Set.of();
   private final Map<TopicPartition, PartitionReader> readers = new HashMap<>();
   private final Map<TopicPartition, Stop> stops = new HashMap<>();
   private final Map<TopicPartition, StopReport> stopReports = new HashMap<>();
   private final Map<TopicPartition, Long> idleDeadlinesMillis = new HashMap<>();
 
-  /** Each topic as it was when its first current reader was opened. */
-  private final Map<String, Topic> topicsByName = new HashMap<>();
-
-  /** Their partitions stay assigned until a poll notices the deletion. */
-  private final Set<String> deletedTopics = new HashSet<>();
+  private Map<String, Topic> topicsByName = Map.of();
 
   /** The next offset that the consumer returns, which may be before a reader's position. */
   private final Map<TopicPartition, Long> fetchOffsets = new HashMap<>();
@@ -107,11 +85,12 @@ final class Partitions {
       KafkaSettings settings,
       KafkaConsumer<byte[], byte[]> consumer,
       Admin admin,
+      Topics topics,
       @Nullable DeadLetters deadLetters) {
     this.cluster = cluster;
     this.settings = settings;
     this.consumer = consumer;
-    this.admin = admin;
+    this.topics = topics;
     deleteRetentions = new DeleteRetentions(admin, cluster.environment(), REQUEST_TIMEOUT);
     this.deadLetters = deadLetters;
     connectionCountMetric =
@@ -125,32 +104,39 @@ final class Partitions {
     readers.clear();
     idleDeadlinesMillis.clear();
     fetchOffsets.clear();
-    topicsByName.clear();
     consumer.pause(assigned);
   }
 
-  /** Keeps new partitions from being fetched before they are opened. */
-  void pauseAssigned(Collection<TopicPartition> partitions) {
-    assigned.addAll(partitions);
-    consumer.pause(partitions);
-    partitions.forEach(partition -> consumer.seek(partition, 0));
+  boolean hasAssignment(Set<TopicPartition> partitions, Map<String, Topic> topicsByName) {
+    return assigned.equals(partitions) && this.topicsByName.equals(topicsByName);
   }
 
-  /** Requires that the readers are closed. */
-  void removeRevoked(Collection<TopicPartition> partitions) {
-    assigned.removeAll(partitions);
+  /** Requires that the readers are closed. No partition is fetched before it is opened. */
+  void assign(Set<TopicPartition> partitions, Map<String, Topic> topicsByName) {
+    assigned = partitions;
+    this.topicsByName = topicsByName;
+    stops.keySet().retainAll(assigned);
+    stopReports.keySet().retainAll(assigned);
+    consumer.assign(assigned);
+    consumer.pause(assigned);
+    assigned.forEach(partition -> consumer.seek(partition, 0));
+  }
+
+  List<StopPosition> listStopPositions() {
+    return stopReports.values().stream()
+        .map(StopReport::position)
+        .sorted(Comparator.comparing(StopPosition::topic).thenComparingInt(StopPosition::partition))
+        .toList();
   }
 
   /** Opens new partitions and retries stopped ones. No commit may be in flight. */
   void openReaders() {
     long nowMillis = cluster.environment().monotonicMillis();
-    stops.keySet().retainAll(assigned);
     stopReports.keySet().retainAll(stops.keySet());
     stops.forEach(this::reportStop);
     boolean checksStates = nowMillis >= nextStateCheckMillis;
     if (checksStates) {
       nextStateCheckMillis = nowMillis + RETRY_INTERVAL_MILLIS;
-      deletedTopics.clear();
       initialSnapshots = null;
     }
     for (TopicPartition partition : assigned) {
@@ -205,18 +191,15 @@ final class Partitions {
     KafkaSettings.Source source = requireNonNull(settings.sourcesByTopic().get(partition.topic()));
     String cursorName =
         KafkaPosition.formatCursorName(source.table(), partition.topic(), partition.partition());
-    Topic topic = findTopic(partition.topic());
-    if (topic == null) {
-      return;
-    }
+    Topic topic = requireNonNull(topicsByName.get(partition.topic()));
     String stored = cluster.state().findCursorPosition(cursorName);
     KafkaPosition position =
         stored == null
-            ? KafkaPosition.createInitial(topic.id, fetchFirstOffset(partition))
+            ? KafkaPosition.createInitial(topic.id(), fetchFirstOffset(partition))
             : KafkaPosition.decode(stored);
     DebeziumDecoder debezium =
         new DebeziumDecoder(
-            topic.partitionCount,
+            topic.partitionCount(),
             settings.countDebeziumTopics(),
             new CrossPartitionOrder(
                 source.table(),
@@ -233,11 +216,11 @@ final class Partitions {
     advance(
         partition,
         reader -> {
-          if (!position.topicId.equals(topic.id)) {
+          if (!position.topicId.equals(topic.id())) {
             reader.skipOrStop(
                 "the topic was recreated: its id is %s, not %s"
-                    .formatted(topic.id, position.topicId),
-                topic.id,
+                    .formatted(topic.id(), position.topicId),
+                topic.id(),
                 fetchFirstOffset(partition));
           }
           if (position.divergentOffset == null) {
@@ -249,21 +232,6 @@ final class Partitions {
         });
     if (!consumer.paused().contains(partition)) {
       checkState(partition, cluster.lake().schema());
-    }
-  }
-
-  /** Returns null for a deleted topic, which must not keep the others from being polled. */
-  private @Nullable Topic findTopic(String name) {
-    try {
-      return deletedTopics.contains(name)
-          ? null
-          : topicsByName.computeIfAbsent(name, this::fetchTopic);
-    } catch (KafkaException e) {
-      if (!(Throwables.getRootCause(e) instanceof UnknownTopicOrPartitionException)) {
-        throw e;
-      }
-      deletedTopics.add(name);
-      return null;
     }
   }
 
@@ -313,7 +281,8 @@ final class Partitions {
       advance(
           partition,
           reader -> {
-            if (reconnected && reader.getPosition().lastRecord != null) {
+            KafkaPosition position = reader.getPosition();
+            if (reconnected && (position.lastRecord != null || position.startOffset != null)) {
               seek(partition, reader.findFetchStart(() -> fetchFirstOffset(partition)));
             } else {
               readPartition(partition, reader, records, schema, output);
@@ -331,25 +300,18 @@ final class Partitions {
     List<ConsumerRecord<byte[], byte[]>> records = polled.records(partition);
     OffsetAndMetadata next = polled.nextOffsets().get(partition);
     if (next != null) {
-      long fetchOffset = requireNonNull(fetchOffsets.put(partition, next.offset()));
-      reader.awaitCompactedKey(records, fetchOffset, next.offset());
-      Long recheckOffset =
-          reader.findRecheckOffset(records, millis -> fetchOffsetByTimestamp(partition, millis));
-      if (recheckOffset == null) {
-        recheckOffset = reader.startKeyRecovery(() -> fetchFirstOffset(partition));
-      }
-      if (recheckOffset != null) {
-        seek(partition, new OffsetAndMetadata(recheckOffset));
-        return;
-      }
+      fetchOffsets.put(partition, next.offset());
     }
-    Long divergentOffset = reader.findDivergentOffset(records, () -> fetchFirstOffset(partition));
-    if (divergentOffset == null
-        && (endsBeforePosition(partition, reader) || endsWithoutAwaitedKey(partition, reader))) {
-      divergentOffset = fetchFirstOffset(partition);
+    if ((next != null
+            && !reader.verifyFetch(records, next.offset(), () -> fetchFirstOffset(partition)))
+        || endsBeforePosition(partition, reader)) {
+      handleTruncation(partition, reader, fetchFirstOffset(partition));
+      return;
     }
-    if (divergentOffset != null) {
-      handleTruncation(partition, reader, divergentOffset);
+    Long recoveryOffset =
+        next == null ? null : reader.startKeyRecovery(() -> fetchFirstOffset(partition));
+    if (recoveryOffset != null) {
+      seek(partition, new OffsetAndMetadata(recoveryOffset));
       return;
     }
     if (next != null) {
@@ -384,14 +346,6 @@ final class Partitions {
         && fetchEndOffset(partition) < offset;
   }
 
-  /** Compaction removes a record only for a later one of its key, which a restored log lacks. */
-  private boolean endsWithoutAwaitedKey(TopicPartition partition, PartitionReader reader) {
-    KafkaPosition position = reader.getPosition();
-    return position.awaitedKeyHash != null
-        && isAtEnd(partition)
-        && fetchEndOffset(partition) <= position.offset;
-  }
-
   private boolean isAtEnd(TopicPartition partition) {
     return consumer.currentLag(partition).orElse(-1) == 0;
   }
@@ -399,7 +353,7 @@ final class Partitions {
   private void handleMissingOffset(TopicPartition partition, OffsetOutOfRangeException failure) {
     long offset = requireNonNull(failure.offsetOutOfRangePartitions().get(partition));
     long firstOffset = fetchFirstOffset(partition);
-    checkTopics();
+    topics.checkUnchanged(topicsByName);
     // Drops the leader epoch, whose validation would fail every poll, even while paused.
     seek(partition, new OffsetAndMetadata(firstOffset));
     advance(
@@ -428,7 +382,9 @@ final class Partitions {
     KafkaPosition position = reader.getPosition();
     position.divergentOffset = divergentOffset;
     reader.skipOrStop(
-        "the partition was truncated below offset %d, and may have other records from offset %d on"
+        ("the partition was truncated below offset %d, or compaction has removed the last record"
+                + " that was read, so it may have other records from offset %d on. A skip continues"
+                + " there")
             .formatted(position.offset, divergentOffset),
         position.topicId,
         divergentOffset);
@@ -485,7 +441,7 @@ final class Partitions {
                     + ". The topic counts as compacted because the Kafka user lacks"
                     + " DescribeConfigs on it; grant that first, which may end the stop"
                 : stop.reason,
-            new Skip(
+            new StopPosition(
                 table,
                 partition.topic(),
                 partition.partition(),
@@ -511,24 +467,14 @@ final class Partitions {
       }
     }
     if (!updates.isEmpty()) {
-      checkTopics();
+      topics.checkUnchanged(topicsByName);
     }
     return updates;
   }
 
-  /** The consumer would continue in a recreated topic at the offsets of the old one. */
-  private void checkTopics() {
-    topicsByName.forEach(
-        (name, topic) -> {
-          if (!fetchTopic(name).equals(topic)) {
-            throw new KafkaException("topic " + name + " was recreated or has new partitions");
-          }
-        });
-  }
-
   void updateStatistics(KafkaStatistics statistics) {
     statistics.assignedPartitionCount.set(assigned.size());
-    statistics.stoppedPartitionCount.set(Sets.intersection(stopReports.keySet(), assigned).size());
+    statistics.stoppedPartitionCount.set(stopReports.size());
     statistics.lagOffsetCount.set(
         readers.keySet().stream()
             .filter(partition -> !stops.containsKey(partition))
@@ -536,33 +482,11 @@ final class Partitions {
             .sum());
   }
 
-  Topic fetchTopic(String topic) {
-    DescribeTopicsOptions options =
-        new DescribeTopicsOptions().timeoutMs((int) REQUEST_TIMEOUT.toMillis());
-    try {
-      Map<String, TopicDescription> topics =
-          Futures.getUnchecked(admin.describeTopics(Set.of(topic), options).allTopicNames());
-      TopicDescription description = requireNonNull(requireNonNull(topics).get(topic));
-      return new Topic(description.topicId().toString(), description.partitions().size());
-    } catch (UncheckedExecutionException e) {
-      throw new KafkaException("cannot describe topic " + topic + ": " + e.getCause(), e);
-    }
-  }
-
-  /** Returns Long.MAX_VALUE if no offset has {@code timestampMillis} or a later timestamp. */
-  private long fetchOffsetByTimestamp(TopicPartition partition, long timestampMillis) {
-    OffsetAndTimestamp first =
-        consumer
-            .offsetsForTimes(Map.of(partition, timestampMillis), REQUEST_TIMEOUT)
-            .get(partition);
-    return first == null ? Long.MAX_VALUE : first.offset();
-  }
-
   /** Returns the end offset of each of the topic's partitions, by the name of its cursor. */
   private Map<String, Long> fetchEndOffsets(String topic) {
     String table = requireNonNull(settings.sourcesByTopic().get(topic)).table();
     List<TopicPartition> partitions =
-        IntStream.range(0, fetchTopic(topic).partitionCount)
+        IntStream.range(0, requireNonNull(topicsByName.get(topic)).partitionCount())
             .mapToObj(index -> new TopicPartition(topic, index))
             .toList();
     return consumer.endOffsets(partitions, REQUEST_TIMEOUT).entrySet().stream()

@@ -235,6 +235,7 @@ public final class NodeProcess {
             node.getCluster(),
             settings,
             (batches, updates) -> IngestPath.submitFromKafka(node, batches, updates),
+            node.getKafkaConsumers(),
             node.getKafkaStatistics());
     kafka.start(node::isReady);
     return kafka;

@@ -4,6 +4,7 @@ import io.snaproll.tool.client.NodeClient;
 import io.snaproll.tool.client.NodeClient.Status;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import picocli.CommandLine.Command;
@@ -49,6 +50,13 @@ final class StatusCommand extends BaseCommand {
           nodeId);
     }
     SourceCommand.printSources(client, out);
+    for (Status.StoppedPartition stop :
+        Objects.requireNonNullElse(
+            status.stoppedKafkaPartitions(), List.<Status.StoppedPartition>of())) {
+      out.printf(
+          "warning: a Kafka partition is stopped at %s; the log of node %s has the error%n",
+          stop.position(), stop.nodeId());
+    }
     return 0;
   }
 

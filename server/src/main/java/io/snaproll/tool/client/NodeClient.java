@@ -34,6 +34,7 @@ import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A blocking, thread-safe client of one node's HTTP API. A request that the node refuses with 429
@@ -59,6 +60,7 @@ public final class NodeClient {
       @Nullable Long visibleSnapshotId,
       List<Node> nodes,
       List<String> missingNodeIds,
+      @Nullable List<StoppedPartition> stoppedKafkaPartitions,
       List<Shard> shards) {
     /** Returns the number of shards on the node that replied. */
     public long countOwnShards() {
@@ -68,6 +70,9 @@ public final class NodeClient {
     /** A member of the cluster. */
     public record Node(
         String nodeId, String url, List<String> roles, boolean live, boolean drained) {}
+
+    /** A stopped Kafka partition, whose position is the body of a skip. */
+    public record StoppedPartition(String nodeId, JsonNode position) {}
 
     /** One replica of a shard. */
     public record Shard(String nodeId, long snapshotId) {}

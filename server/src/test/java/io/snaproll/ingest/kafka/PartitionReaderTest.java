@@ -12,7 +12,6 @@ import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.schema.ValueText;
-import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +24,7 @@ import org.apache.kafka.common.record.TimestampType;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class PartitionReaderTest {
@@ -124,45 +124,66 @@ final class PartitionReaderTest {
     assertThat(rows).containsExactly("1 1.00 250");
   }
 
-  /** Offset 0 was read, offset 1 is a transaction marker, and compaction has removed offset 3. */
-  @Test
-  void rechecksTheOffsetsBeforeACompactedLastRecordOnce() {
+  /** Offset 1 was read last, and offset 2 is a transaction marker. */
+  @ParameterizedTest
+  @CsvSource({
+    "1=2 3=4, 0, true",
+    "3=4, 2, true",
+    "3=4, 3, true",
+    "1=9 3=4, 0, false",
+    "1=2 2=9, 0, false",
+    "2=9, 2, false",
+    "3=2, 0, false",
+    "3=2, 1, false"
+  })
+  void continuesOnlyBehindItsLastRecordOrAtTheFirstOffset(
+      String idsByOffset, long firstOffset, boolean expected) {
     PartitionReader reader = createReader(false);
-    List<ConsumerRecord<byte[], byte[]>> records =
-        List.of(createRecord(0, 1, 30), createRecord(2, 2, 20), createRecord(3, 3, 10));
-    reader.readRecords(records, SCHEMA, this::addRows);
-    reader.findFetchStart(() -> 0);
-    assertThat(reader.findRecheckOffset(records.subList(2, 3), _ -> 1)).isNull();
+    reader.readRecords(List.of(createRecord(0, 1), createRecord(1, 2)), SCHEMA, this::addRows);
+    reader.passGap(3, null);
+    List<ConsumerRecord<byte[], byte[]>> fetched = new ArrayList<>();
+    Splitter.on(' ')
+        .withKeyValueSeparator('=')
+        .split(idsByOffset)
+        .forEach(
+            (offset, id) ->
+                fetched.add(createRecord(Long.parseLong(offset), Integer.parseInt(id))));
 
-    List<ConsumerRecord<byte[], byte[]>> unread = List.of(createRecord(4, 3, 40));
-    reader.findFetchStart(() -> 0);
-    assertThat(reader.findRecheckOffset(unread, _ -> 1)).isEqualTo(1);
-    assertThat(reader.findRecheckOffset(unread, _ -> 1)).isNull();
-    assertThat(reader.findDivergentOffset(List.of(records.get(1), unread.getFirst()), () -> 0))
-        .isNull();
-    assertThat(reader.findDivergentOffset(List.of(createRecord(2, 9, 31)), () -> 0)).isZero();
+    assertThat(reader.findFetchStart(() -> 0).offset()).isEqualTo(1);
+    assertThat(reader.verifyFetch(fetched, 4, () -> firstOffset)).isEqualTo(expected);
   }
 
-  /** The key of the absent last record reappears, as it would without a restore. */
   @Test
-  @ExpectedFailure("Expecting actual not to be null")
-  void noticesARestoredBrokerWhoseNewRecordsHaveEarlierTimestampsAfterCompaction() {
+  void noticesARecordAtAnOffsetThatHadNoneBeforeTheFirstRecord() {
     PartitionReader reader = createReader(false);
-    reader.readRecords(
-        List.of(createRecord(0, 1, 20), createRecord(1, 2, 20)), SCHEMA, this::addRows);
-    assertThat(
-            reader.findDivergentOffset(
-                List.of(createRecord(0, 9, 10), createRecord(2, 2, 10)), () -> 0))
-        .isNotNull();
+    reader.passGap(2, null);
+
+    assertThat(reader.findFetchStart(() -> 0).offset()).isZero();
+    assertThat(reader.verifyFetch(List.of(createRecord(2, 1)), 3, () -> 0)).isTrue();
+    assertThat(reader.verifyFetch(List.of(createRecord(1, 1)), 2, () -> 0)).isFalse();
   }
 
-  private static ConsumerRecord<byte[], byte[]> createRecord(
-      long offset, int id, long timestampMillis) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesAvro(boolean debezium) {
+    for (byte[] value :
+        List.of(
+            new byte[] {0, 0, 0, 0, 7, 2, (byte) 0xfe},
+            new byte[] {'O', 'b', 'j', 1, 4},
+            new byte[] {(byte) 0xc3, 1, 5, 5, 5})) {
+      List<ConsumerRecord<byte[], byte[]>> records =
+          List.of(new ConsumerRecord<>("topic", 0, 0, null, value));
+      assertThatThrownBy(() -> createReader(debezium).readRecords(records, SCHEMA, this::addRows))
+          .hasMessageContaining("Avro");
+    }
+  }
+
+  private static ConsumerRecord<byte[], byte[]> createRecord(long offset, int id) {
     return new ConsumerRecord<>(
         "topic",
         0,
         offset,
-        timestampMillis,
+        0,
         TimestampType.CREATE_TIME,
         0,
         0,

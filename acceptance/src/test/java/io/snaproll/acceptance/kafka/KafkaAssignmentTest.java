@@ -1,19 +1,20 @@
 package io.snaproll.acceptance.kafka;
 
+import static io.snaproll.acceptance.Fixtures.formatJson;
 import static io.snaproll.acceptance.Fixtures.formatOrder;
 import static io.snaproll.acceptance.Fixtures.querySellerTotal;
 import static io.snaproll.acceptance.Fixtures.readMetric;
 import static io.snaproll.acceptance.harness.Waiting.waitUntil;
 import static io.snaproll.acceptance.kafka.KafkaBroker.await;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.contentOf;
 
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Directories;
-import io.snaproll.testing.ExpectedFailure;
+import io.snaproll.acceptance.harness.Launcher;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -24,11 +25,9 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
-/** Two clusters with the same node ids and the same {@code group.id}. */
-class SharedGroupTest {
+/** Which node reads which partition. */
+class KafkaAssignmentTest {
   private static final int PARTITION_COUNT = 6;
 
   @AutoClose private static KafkaBroker broker;
@@ -41,7 +40,7 @@ class SharedGroupTest {
 
   @Test
   void lakeAndItsCopyEachGetEveryPartition() throws IOException {
-    Path config = broker.writeClientConfig(Map.of("heartbeat.interval.ms", "300"));
+    Path config = broker.writeClientConfig(Map.of());
     try (Cluster original = createBuilder(config, 2).startCluster();
         KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
       Path copiedLake = original.getDirectory().resolve("copy");
@@ -73,49 +72,70 @@ class SharedGroupTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "group.protocol,consumer",
-    "partition.assignment.strategy,org.apache.kafka.clients.consumer.RangeAssignor"
-  })
-  void clustersEachGetEveryPartitionIfThePropertiesSelectAnotherAssignor(String name, String value)
-      throws IOException {
-    Path config = broker.writeClientConfig(Map.of(name, value, "group.id", name));
-    try (Cluster first = createBuilder(config, 1).startCluster();
-        Cluster second = createBuilder(config, 1).startCluster()) {
-      waitUntil(
-          "each cluster has all partitions",
-          () ->
-              readPartitionCounts(second).equals(List.of(6L))
-                  && readPartitionCounts(first).equals(List.of(6L)));
-    }
-  }
-
-  /** The consumer is like a node of release 2. Only the last assertion may fail. */
+  /** The consumer is like a node of release 2, for which the broker assigns the partitions. */
   @Test
-  @ExpectedFailure("the cluster's partition counts")
-  void clusterGetsEveryPartitionIfAnotherConsumerMakesTheBrokerAssignThem() throws IOException {
-    Path config = broker.writeClientConfig(Map.of("group.id", "shared"));
+  void clusterGetsEveryPartitionWhileAnotherConsumerHasItsGroupId() throws IOException {
+    Map<String, String> properties = Map.of("group.protocol", "consumer", "group.id", "shared");
     try (KafkaConsumer<String, String> consumer =
         new KafkaConsumer<>(
-            broker.createProperties(Map.of("group.protocol", "consumer", "group.id", "shared")),
+            broker.createProperties(properties),
             new StringDeserializer(),
             new StringDeserializer())) {
       consumer.subscribe(List.of("orders"));
       pollUntil(consumer, "the consumer has partitions", () -> !consumer.assignment().isEmpty());
-      try (Cluster cluster = createBuilder(config, 1).startCluster()) {
+      try (Cluster cluster =
+          createBuilder(broker.writeClientConfig(properties), 1).startCluster()) {
         pollUntil(
             consumer,
-            "the failure is counted and logged",
-            () ->
-                readMetric(cluster.getClient(0), "snaproll_kafka_failures_total") > 0
-                    && contentOf(cluster.getDirectory().resolve("node-0.log").toFile())
-                        .contains("outside this cluster hold partitions of group shared"));
-        assertThat(readPartitionCounts(cluster))
-            .as("the cluster's partition counts")
-            .isEqualTo(List.of(6L));
+            "the cluster has all partitions",
+            () -> readPartitionCounts(cluster).equals(List.of(6L)));
+        assertThat(consumer.assignment()).hasSize(PARTITION_COUNT);
       }
     }
+  }
+
+  /** Only node 1 consumes the topic refunds, and node 2 only serves. */
+  @Test
+  void nodesWithDifferentTopicsReportStopsEverywhereAndHandOverWhenDrained() throws IOException {
+    broker.createTopic("refunds", 4, Map.of());
+    Path config = broker.writeClientConfig(Map.of());
+    List<Object> arguments = List.of("--kafka-json=orders=orders", "--kafka-config", config);
+    try (Cluster cluster =
+            Cluster.builder("kafka-topics").addNodes(2).addNode("serve").startCluster();
+        KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
+      cluster.killAllNodes();
+      cluster.getNode(0).addArguments(arguments.toArray());
+      cluster.getNode(1).addArguments(arguments.toArray());
+      cluster.getNode(1).addArguments("--kafka-json=refunds=refunds");
+      cluster.startAllNodes();
+      waitForPartitionCounts(cluster, 3, 7, 0);
+
+      await(producer.send(new ProducerRecord<>("refunds", 2, "key", "\0\0\0\0\1Avro")));
+      String expected =
+          formatJson(
+              "stopped at {'table':'refunds','topic':'refunds','partition':2,'offset':0,"
+                  + "'skip_count':0}; the log of node node-1");
+      for (int nodeIndex : List.of(0, 2)) {
+        String url = cluster.getClient(nodeIndex).getUrl();
+        waitUntil(
+            "status has " + expected,
+            () -> Launcher.runCommand("status", "--url", url).getOutput().contains(expected));
+      }
+      assertThat(cluster.getNode(1).readLog()).contains("as Avro or Protobuf");
+
+      Launcher.Result drain =
+          Launcher.runCommand(
+              "drain", "--url", cluster.getClient(1).getUrl(), "--node-id", "node-0");
+      assertThat(drain.exitCode()).as(drain.getOutput()).isZero();
+      waitForPartitionCounts(cluster, 0, 10, 0);
+    }
+  }
+
+  private static void waitForPartitionCounts(Cluster cluster, long... counts) {
+    List<Long> expected = Arrays.stream(counts).boxed().toList();
+    waitUntil(
+        "the partition counts are " + expected,
+        () -> readPartitionCounts(cluster).equals(expected));
   }
 
   private static void pollUntil(
@@ -129,7 +149,7 @@ class SharedGroupTest {
   }
 
   private static Cluster.Builder createBuilder(Path config, int nodeCount) {
-    return Cluster.builder("kafka-shared-group")
+    return Cluster.builder("kafka-assignment")
         .addNodes(nodeCount)
         .addNodeArguments("--kafka-json", "orders=orders", "--kafka-config", config);
   }
