@@ -170,6 +170,8 @@ final class History implements Storage.Listener {
     Member leader = state.getLeader();
     Map<Long, Outcome> outcomes = state.apply(entry);
     checkCommitTimes(entry);
+    scheduler.overlaps.recordState(
+        state, getBucketLayout(), !getSchemas().listActiveBackfills().isEmpty());
     state.getRebuilds().listRebuilds().forEach(rebuild -> rebuiltIds.add(rebuild.snapshotId()));
     for (Proposal proposal : entry.proposals()) {
       Outcome outcome = outcomes.get(proposal.id());

@@ -31,6 +31,7 @@ final class Scheduler {
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Map<Coverage, Long> coverageCounts = new EnumMap<>(Coverage.class);
+  final MechanismOverlaps overlaps = new MechanismOverlaps(this::getNowMicros);
   private final SplittableRandom random;
   private final boolean printsTrace;
   private long nowMicros;

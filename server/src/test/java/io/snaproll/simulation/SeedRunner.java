@@ -1,11 +1,14 @@
 package io.snaproll.simulation;
 
 import com.google.common.base.Throwables;
+import io.snaproll.simulation.MechanismOverlaps.Mechanism;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -28,6 +31,7 @@ final class SeedRunner {
   private final NavigableMap<Long, Throwable> failuresBySeed = new TreeMap<>();
   private final Map<Coverage, Long> totalCounts = new EnumMap<>(Coverage.class);
   private final Map<Coverage, Long> seedCounts = new EnumMap<>(Coverage.class);
+  private final Map<Set<Mechanism>, Long> seedCountsByPair = new HashMap<>();
   private long passedSeedCount;
   private long simulatedMicros;
   private long combinedTraceHash;
@@ -81,6 +85,11 @@ final class SeedRunner {
     return seedCounts;
   }
 
+  /** Returns the pairs of mechanisms that some seed ran at once. */
+  synchronized Set<Set<Mechanism>> getOverlappingPairs() {
+    return seedCountsByPair.keySet();
+  }
+
   private void runSeeds(AtomicLong nextSeed, long lastSeed, boolean printsTrace) {
     long seed;
     while (!hasEnoughFailures() && (seed = nextSeed.getAndIncrement()) <= lastSeed) {
@@ -106,6 +115,7 @@ final class SeedRunner {
     combinedTraceHash += result.traceHash();
     result.coverageCounts().forEach((path, count) -> totalCounts.merge(path, count, Long::sum));
     result.coverageCounts().keySet().forEach(path -> seedCounts.merge(path, 1L, Long::sum));
+    result.overlappingPairs().forEach(pair -> seedCountsByPair.merge(pair, 1L, Long::sum));
     if (++passedSeedCount % PROGRESS_INTERVAL_SEED_COUNT == 0) {
       System.out.println(formatProgress());
     }
@@ -128,6 +138,11 @@ final class SeedRunner {
           "  %-32s %10d times in %6d seeds%n"
               .formatted(
                   path, totalCounts.getOrDefault(path, 0L), seedCounts.getOrDefault(path, 0L)));
+    }
+    for (Set<Mechanism> pair : MechanismOverlaps.listAllPairs()) {
+      text.append(
+          "  %-32s at once in %6d seeds%n"
+              .formatted(pair, seedCountsByPair.getOrDefault(pair, 0L)));
     }
     return text.toString();
   }

@@ -146,6 +146,7 @@ final class SimulatedProcess implements Environment {
 
   private void run(Task task) {
     runningTask = task;
+    scheduler.overlaps.recordTask(task.executorName());
     task.coroutine().resume();
     runningTask = null;
   }
@@ -162,6 +163,9 @@ final class SimulatedProcess implements Environment {
 
     @Override
     public void execute(Runnable task) {
+      if (runningTask != null) {
+        scheduler.overlaps.recordSubmission(runningTask.executorName(), executorName);
+      }
       queuedTasks.add(task);
       startNextTask();
       preemptIfDue();

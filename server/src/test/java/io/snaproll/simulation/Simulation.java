@@ -2,10 +2,12 @@ package io.snaproll.simulation;
 
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Member.Role;
+import io.snaproll.simulation.MechanismOverlaps.Mechanism;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * One run: a cluster of production nodes under load and faults, followed by its recovery. It uses
@@ -18,7 +20,11 @@ final class Simulation implements AutoCloseable {
   private static final long ERASURE_INTERVAL_MICROS = 3 * Scheduler.SECOND;
 
   /** The outcome of a run without a violation. */
-  record Result(long traceHash, long simulatedMicros, Map<Coverage, Long> coverageCounts) {}
+  record Result(
+      long traceHash,
+      long simulatedMicros,
+      Map<Coverage, Long> coverageCounts,
+      Set<Set<Mechanism>> overlappingPairs) {}
 
   final Scheduler scheduler;
   final Scenario scenario;
@@ -141,7 +147,10 @@ final class Simulation implements AutoCloseable {
     scheduler.trace("the faults end");
     new RecoveryCheck(this).run();
     return new Result(
-        scheduler.getTraceHash(), scheduler.getNowMicros(), scheduler.getCoverageCounts());
+        scheduler.getTraceHash(),
+        scheduler.getNowMicros(),
+        scheduler.getCoverageCounts(),
+        scheduler.overlaps.getPairs());
   }
 
   /** Bursts make requests share a file and a log entry. */

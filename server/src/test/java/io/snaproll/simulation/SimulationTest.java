@@ -2,6 +2,8 @@ package io.snaproll.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
+import io.snaproll.simulation.MechanismOverlaps.Mechanism;
 import java.util.EnumSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +22,10 @@ class SimulationTest {
     if (range.equals(DEFAULT_SEEDS)) {
       assertThat(runner.getSeedCounts())
           .containsOnlyKeys(EnumSet.complementOf(Coverage.listErasurePaths()));
+      assertThat(runner.getOverlappingPairs())
+          .containsAll(
+              Sets.filter(
+                  MechanismOverlaps.listAllPairs(), pair -> !pair.contains(Mechanism.ERASURE)));
     }
   }
 
@@ -37,6 +43,13 @@ class SimulationTest {
               Coverage.ERASURE_COMPLETED,
               Coverage.ERASURE_OF_QUEUED_PART,
               Coverage.ERASURE_FROM_EVENT_FILE);
+      // The log refuses an erasure during the rebuild of a tag, and the reverse.
+      assertThat(runner.getOverlappingPairs())
+          .containsAll(
+              Sets.filter(
+                  MechanismOverlaps.listAllPairs(),
+                  pair ->
+                      pair.contains(Mechanism.ERASURE) && !pair.contains(Mechanism.TAG_REBUILD)));
     }
   }
 
