@@ -24,6 +24,8 @@
   </modules>
 
   <properties>
+    <!-- bin/test compiles with the linters into another directory, while the tests run. -->
+    <output.root>target</output.root>
     <duckdb.version>1.5.6.0</duckdb.version>
     <kafka.version>4.4.0</kafka.version>
     <maven.compiler.release>25</maven.compiler.release>
@@ -123,6 +125,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${output.root}</directory>
     <finalName>${project.artifactId}</finalName>
     <pluginManagement>
       <plugins>

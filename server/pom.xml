@@ -284,8 +284,8 @@
         <configuration>
           <!-- The simulation suspends tasks with the JDK's internal continuations. -->
           <argLine>${test.jvm.options} --add-opens java.base/jdk.internal.vm=ALL-UNNAMED --add-opens java.base/java.lang=ALL-UNNAMED</argLine>
-          <!-- One JVM for every eight cores, and at least one. -->
-          <forkCount>0.125C</forkCount>
+          <!-- Three JVMs for every eight cores, and at least one. Each takes up to 3.5 GB. -->
+          <forkCount>0.375C</forkCount>
         </configuration>
       </plugin>
       <plugin>
