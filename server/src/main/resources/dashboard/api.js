@@ -43,6 +43,7 @@ const MAX_UNCHECKED_SNAPSHOT_GAP = 1_000n;
  * @property {bigint} oldest_retained_snapshot_id
  * @property {{ outcome: string, snapshot_id: bigint, difference_count: bigint, reported_at: string } | null} last_verification
  * @property {{ node_id: string, url: string, roles: string[], live: boolean, drained: boolean }[]} nodes
+ * @property {{ name: string, state: string, lag_ms: bigint, retained_log_bytes: bigint }[]} sources
  * @property {string[]} missing_node_ids
  * @property {{ node_id: string, snapshot_id: bigint }[]} shards
  */

@@ -1,10 +1,17 @@
 /** The cluster as the answering node sees it. */
 
 import { fetchStatus } from "./api.js";
-import { renderTable, setText } from "./dom.js";
+import { getElement, renderTable, setText } from "./dom.js";
 import { formatCount } from "./format.js";
 
 /** @import { Status } from "./api.js" */
+
+/** @type {Record<string, import("./dom.js").Cell>} */
+const SOURCE_STATES = {
+  copying: { text: "Copying", tone: "warning" },
+  streaming: { text: "Streaming", tone: "good" },
+  stopped: { text: "Stopped", tone: "bad" },
+};
 
 /** @type {import("./app.js").View} */
 export const healthView = {
@@ -42,6 +49,9 @@ function renderStatus(status) {
       (node) => node.roles.includes("serve") && !node.drained && isRestoring(status, node.node_id),
     )
     .map((node) => node.node_id);
+  const stoppedNames = status.sources
+    .filter((source) => source.state === "stopped")
+    .map((source) => source.name);
   const self = status.nodes.find((node) => node.node_id === status.node_id);
   if (!self || (status.leader_id === null && restoringIds.includes(status.node_id))) {
     setText(
@@ -55,6 +65,8 @@ function renderStatus(status) {
     setText("health", "No leader: writes wait for a failover", "bad");
   } else if (visibleId === null) {
     setText("health", "A shard has no live replica", "bad");
+  } else if (stoppedNames.length > 0) {
+    setText("health", `Stopped sources: ${stoppedNames.join(", ")}`, "bad");
   } else if (unreachableIds.length > 0) {
     setText("health", `Unreachable nodes: ${unreachableIds.join(", ")}`, "warning");
   } else if (restoringIds.length > 0) {
@@ -89,6 +101,19 @@ function renderStatus(status) {
     cells.push([nodeId, { text: "Missing", tone: "bad" }, "–", "–", "0", "–"]);
   }
   renderTable("node-table", cells, "No members");
+  renderSources(status.sources);
+}
+
+/** @param {Status["sources"]} sources */
+function renderSources(sources) {
+  getElement("source-card").hidden = sources.length === 0;
+  const cells = sources.map((source) => [
+    source.name,
+    SOURCE_STATES[source.state],
+    formatCount(source.lag_ms),
+    formatCount(source.retained_log_bytes),
+  ]);
+  renderTable("source-table", cells, "No sources");
 }
 
 /**

@@ -111,6 +111,10 @@ public final class IngestPath {
   public static CompletableFuture<LoadService.Commit> submitCompared(
       Node node, Caller caller, LoadChunk chunk) {
     caller.checkPermission(Permission.WRITE_EVENTS);
+    String refusal = node.getCluster().state().getSources().findWriteRefusal(chunk.rows().table());
+    if (refusal != null) {
+      throw RequestException.invalid(refusal);
+    }
     if (chunk.rows().rowCount() > IngestService.MAX_SMALL_CHUNK_ROW_COUNT) {
       throw new RequestException(
           ErrorCode.TOO_LARGE,

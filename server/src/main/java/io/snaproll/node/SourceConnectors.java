@@ -24,7 +24,7 @@ public final class SourceConnectors {
         cluster.lake().config().lakeId(),
         connections,
         SourceConnectors::createConnector,
-        sourceCount -> SourceLimits.create(cluster.environment().heapBytes(), sourceCount));
+        schema -> SourceLimits.create(cluster.environment().heapBytes(), schema));
   }
 
   private static SourceConnector createConnector(Database database, SourceSettings settings) {

@@ -22,6 +22,7 @@ import io.snaproll.access.Permission;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.ingest.source.ErasureCheck;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.node.Node;
 import io.snaproll.node.NodeSourceLake;
@@ -104,8 +105,10 @@ public final class ApiRouter {
     DrainEndpoints drains = new DrainEndpoints(node.getCluster());
     PlacementEndpoints placement = new PlacementEndpoints(node.getCluster());
     SchemaEndpoints schemas = new SchemaEndpoints(node.getCluster());
-    ErasureEndpoints erasures = new ErasureEndpoints(node.getCluster());
-    SourceEndpoints sources = new SourceEndpoints(new NodeSourceLake(node), cluster.proposer());
+    NodeSourceLake sourceLake = new NodeSourceLake(node);
+    ErasureEndpoints erasures =
+        new ErasureEndpoints(cluster, new ErasureCheck(sourceLake)::checkErasure);
+    SourceEndpoints sources = new SourceEndpoints(sourceLake, cluster.proposer());
     StatusEndpoints status = new StatusEndpoints(node);
     publicPagesByPath.put("/health/ready", status::getReadiness);
     publicPagesByPath.put("/health/live", _ -> status.getLiveness());

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -37,7 +38,12 @@ final class ErasureEndpoints {
 
   private final Cluster cluster;
 
-  ErasureEndpoints(Cluster cluster) {
+  /** Fails with the refusal of an erasure that would change the current rows of a source. */
+  private final Function<Command.StartErasure, CompletableFuture<Void>> sourceCheck;
+
+  ErasureEndpoints(
+      Cluster cluster, Function<Command.StartErasure, CompletableFuture<Void>> sourceCheck) {
+    this.sourceCheck = sourceCheck;
     this.cluster = cluster;
   }
 
@@ -58,10 +64,10 @@ final class ErasureEndpoints {
         parts.isMissingNode() || (parts.isArray() && parts.isEmpty())
             ? List.of()
             : readTexts(parts, "part_ids");
-    return Proposals.propose(
-            cluster.proposer(),
-            baseSnapshotId,
-            new Command.StartErasure(erasure, versions.getLatest().version(), partIds))
+    var command = new Command.StartErasure(erasure, versions.getLatest().version(), partIds);
+    return sourceCheck
+        .apply(command)
+        .thenCompose(_ -> Proposals.propose(cluster.proposer(), baseSnapshotId, command))
         .thenApply(_ -> getProgress());
   }
 

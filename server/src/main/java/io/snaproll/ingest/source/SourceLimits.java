@@ -1,5 +1,7 @@
 package io.snaproll.ingest.source;
 
+import io.snaproll.schema.Schema;
+
 /**
  * The sizes at which a source spills to disk and splits a commit. Bytes are estimates of heap.
  *
@@ -14,10 +16,13 @@ public record SourceLimits(long bufferBytes, int commitRowCount, int threadCount
   /** A source has about four buffers at a time, so the sources share an eighth of the heap. */
   private static final int HEAP_DIVISOR = 32;
 
-  public static SourceLimits create(long heapBytes, int sourceCount) {
+  /** Rows times views. No later snapshot is visible until they are merged. */
+  private static final int MAX_EVALUATION_COUNT = 40_000_000;
+
+  public static SourceLimits create(long heapBytes, Schema schema) {
     return new SourceLimits(
-        Math.min(MAX_BUFFER_BYTES, heapBytes / HEAP_DIVISOR / Math.max(1, sourceCount)),
-        MAX_COMMIT_ROW_COUNT,
+        Math.min(MAX_BUFFER_BYTES, heapBytes / HEAP_DIVISOR / Math.max(1, schema.sources().size())),
+        Math.min(MAX_COMMIT_ROW_COUNT, MAX_EVALUATION_COUNT / Math.max(1, schema.views().size())),
         MAX_THREAD_COUNT);
   }
 

@@ -17,7 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 
 /**
  * Runs the sources whose connection this node has. It acquires one that has no owner, or whose
@@ -57,7 +57,7 @@ public final class SourceService implements AutoCloseable {
   private final String lakeId;
   private final Map<String, ConnectionSettings> connections;
   private final ConnectorFactory connectorFactory;
-  private final IntFunction<SourceLimits> limitsBySourceCount;
+  private final Function<Schema, SourceLimits> limitsBySchema;
   private final Map<String, Attempt> attemptsBySourceId = new HashMap<>();
   private boolean isClosed;
 
@@ -67,13 +67,13 @@ public final class SourceService implements AutoCloseable {
       String lakeId,
       Map<String, ConnectionSettings> connections,
       ConnectorFactory connectorFactory,
-      IntFunction<SourceLimits> limitsBySourceCount) {
+      Function<Schema, SourceLimits> limitsBySchema) {
     this.environment = environment;
     this.lake = lake;
     this.lakeId = lakeId;
     this.connections = connections;
     this.connectorFactory = connectorFactory;
-    this.limitsBySourceCount = limitsBySourceCount;
+    this.limitsBySchema = limitsBySchema;
   }
 
   /** Returns the declaration of a source, which may have been dropped. */
@@ -117,7 +117,7 @@ public final class SourceService implements AutoCloseable {
             last == null || last.commitCount < state.progress().commitCount()
                 ? MIN_RETRY_DELAY_MILLIS
                 : Math.min(2 * last.retryDelayMillis, MAX_RETRY_DELAY_MILLIS);
-        startRunner(state, sources.listDeclared().size(), retryDelayMillis);
+        startRunner(state, retryDelayMillis);
       }
     }
   }
@@ -157,7 +157,7 @@ public final class SourceService implements AutoCloseable {
   }
 
   /** The schema is read after the state, so a column that it lacks has ended the epoch. */
-  private void startRunner(SourceState state, int sourceCount, long retryDelayMillis) {
+  private void startRunner(SourceState state, long retryDelayMillis) {
     List<Schema> schemas = lake.getSchemas().schemas();
     SourceDeclaration source = findDeclaration(schemas, state);
     ConnectionSettings connection = connections.get(source.connectionName());
@@ -183,7 +183,7 @@ public final class SourceService implements AutoCloseable {
             environment,
             lake,
             settings,
-            limitsBySourceCount.apply(sourceCount),
+            limitsBySchema.apply(schemas.getLast()),
             opened -> connectorFactory.apply(source.database(), opened),
             state);
     attemptsBySourceId.put(

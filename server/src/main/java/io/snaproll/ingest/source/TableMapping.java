@@ -40,6 +40,7 @@ public record TableMapping(String schemaName, String tableName, Table table) {
       int sourceIndex = findName(names, column.name());
       if (sourceIndex >= 0) {
         requireConvertible(sourceColumns.get(sourceIndex), column);
+        requireDistinctKeys(sourceColumns.get(sourceIndex), i);
         columnIndexes[sourceIndex] = i;
       } else if (i < table.initialColumnCount()) {
         throw new SourceStoppedException(
@@ -71,6 +72,17 @@ public record TableMapping(String schemaName, String tableName, Table table) {
       throw new SourceStoppedException(
           "column %s of %s has type %s, which cannot be stored in the %s of table %s"
               .formatted(sourceColumn.name(), this, sourceColumn.typeName(), column.type(), table));
+    }
+  }
+
+  /** Keys that differ only in their trailing spaces would be one key of a CHAR(n). */
+  private void requireDistinctKeys(SourceColumn sourceColumn, int columnIndex) {
+    if (table.isPadded(columnIndex)
+        && table.keyColumnIndexes().contains(columnIndex)
+        && sourceColumn.typeName().matches("(?i).*(var|text).*")) {
+      throw new SourceStoppedException(
+          "key column %s of %s has type %s, whose trailing spaces count; table %s needs a VARCHAR"
+              .formatted(sourceColumn.name(), this, sourceColumn.typeName(), table));
     }
   }
 

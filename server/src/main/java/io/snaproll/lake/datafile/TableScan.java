@@ -1,16 +1,19 @@
 package io.snaproll.lake.datafile;
 
+import com.google.common.collect.Iterables;
 import dev.hardwood.metadata.RowGroup;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.PackIndex;
 import io.snaproll.lake.Restoration;
+import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.datafile.EventReader.BatchConsumer;
 import io.snaproll.runtime.Interrupts;
 import io.snaproll.schema.RowBatch;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -21,7 +24,7 @@ import java.util.function.Supplier;
 public record TableScan(Lake lake, Supplier<LakeState> stateSupplier, List<Integer> tableIds) {
   /** Blocks on the store. The state has reached {@code lastSnapshotId}. */
   public void readEvents(long lastSnapshotId, BatchConsumer consumer) throws IOException {
-    long snapshotId = 1;
+    long snapshotId = findFirstSnapshotId();
     while (snapshotId <= lastSnapshotId) {
       Interrupts.checkNotInterrupted();
       LakeState state = stateSupplier.get();
@@ -40,6 +43,14 @@ public record TableScan(Lake lake, Supplier<LakeState> stateSupplier, List<Integ
         throw new IllegalStateException("snapshot " + snapshotId + " has neither files nor a pack");
       }
     }
+  }
+
+  /** No event precedes the creation of the oldest table. */
+  private long findFirstSnapshotId() {
+    SchemaCatalog.Versions versions = lake.catalog().getVersions();
+    int oldestTableId = Collections.min(tableIds);
+    int version = Iterables.indexOf(versions.schemas(), s -> s.tables().size() > oldestTableId);
+    return version == 0 ? 1 : versions.history().changes().get(version - 1).snapshotId();
   }
 
   /** Returns the last snapshot of the segment that has {@code firstId}. */

@@ -49,6 +49,7 @@ final class SchemaCommand extends BaseCommand {
         waitForBackfill(client, view);
       }
     }
+    SourceCommand.awaitCreatedSources(client, ddl, getOut());
     return 0;
   }
 

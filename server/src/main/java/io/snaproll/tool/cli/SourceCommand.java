@@ -1,5 +1,8 @@
 package io.snaproll.tool.cli;
 
+import io.snaproll.schema.syntax.Lexer;
+import io.snaproll.schema.syntax.StatementText;
+import io.snaproll.schema.syntax.TokenReader;
 import io.snaproll.tool.client.NodeClient;
 import io.snaproll.tool.client.SourceClient;
 import io.snaproll.tool.client.SourceClient.Source;
@@ -64,6 +67,17 @@ final class SourceCommand extends BaseCommand {
           name, result.snapshotId(), result.rowCount());
     }
     return result.differenceCount() == 0;
+  }
+
+  /** Prints the sources that {@code ddl} has created, and fails if one stops at once. */
+  static void awaitCreatedSources(NodeClient client, String ddl, PrintWriter out)
+      throws IOException, InterruptedException {
+    for (StatementText statement : Lexer.split(ddl)) {
+      TokenReader tokens = new TokenReader(statement);
+      if (tokens.acceptAll("create", "source")) {
+        printSource(out, new SourceClient(client).awaitFirstResult(tokens.readName()));
+      }
+    }
   }
 
   static void printSources(NodeClient client, PrintWriter out) throws InterruptedException {

@@ -17,6 +17,8 @@ public record SourceClient(NodeClient client) {
   /** How long a wait tolerates a node that does not answer, or a source that reports an error. */
   private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(60);
 
+  private static final Duration CREATION_TIMEOUT = Duration.ofSeconds(10);
+
   /** An element of the reply to {@code GET /v1/sources}. */
   public record Source(
       String name,
@@ -56,6 +58,15 @@ public record SourceClient(NodeClient client) {
     var _ = awaitSource(name, source -> source.state().equals("streaming"), listener);
   }
 
+  /** Waits briefly for a new source, so that its creator sees a refusal by the database. */
+  public Source awaitFirstResult(String name) throws IOException, InterruptedException {
+    long endNanos = System.nanoTime() + CREATION_TIMEOUT.toNanos();
+    return awaitSource(
+        name,
+        source -> source.state().equals("streaming") || System.nanoTime() > endNanos,
+        _ -> {});
+  }
+
   /** Has the source's owner compare every row with the database. */
   public Result verifySource(String name, Consumer<Source> listener)
       throws IOException, InterruptedException {
@@ -89,7 +100,9 @@ public record SourceClient(NodeClient client) {
         error = e.getMessage();
       }
       if (source != null && source.state().equals("stopped")) {
-        throw new IOException("source %s stopped: %s".formatted(name, error));
+        throw new IOException(
+            "source %1$s stopped: %2$s. Afterwards, run `snaproll source resync %1$s`"
+                .formatted(name, error));
       }
       if (source != null && isDone.test(source)) {
         return source;

@@ -17,7 +17,10 @@ public final class ErasureRequests {
     return cluster
         .log()
         .syncOrFail()
-        .thenCompose(_ -> new ErasureEndpoints(cluster).startErasure(request))
+        .thenCompose(
+            _ ->
+                new ErasureEndpoints(cluster, _ -> CompletableFuture.completedFuture(null))
+                    .startErasure(request))
         .thenAccept(_ -> {});
   }
 }

@@ -1,0 +1,223 @@
+package io.snaproll.ingest.source;
+
+import static io.snaproll.cluster.LocalCluster.waitUntil;
+import static io.snaproll.ingest.source.SourceFixture.SOURCE_DDL;
+import static io.snaproll.ingest.source.SourceFixture.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.snaproll.common.RequestException;
+import io.snaproll.ingest.source.FakeDatabase.Change;
+import io.snaproll.ingest.source.FakeDatabase.Row;
+import io.snaproll.ingest.source.FakeDatabase.RowKey;
+import io.snaproll.lake.Command;
+import io.snaproll.lake.Erasure;
+import io.snaproll.lake.SourceState.AbsentRows;
+import io.snaproll.lake.SourceStep;
+import io.snaproll.lake.SourceVerification;
+import io.snaproll.node.NodeSourceLake;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The life of a source, from its creation over existing rows to its removal. */
+final class SourceTest {
+  private static final SourceLimits LIMITS = new SourceLimits(1 << 20, 20, 2);
+
+  @TempDir private Path directory;
+
+  @Test
+  void sourceReplacesExistingRowsAndExcludesOtherWritersUntilItIsDropped() throws Exception {
+    try (var fixture = new SourceFixture(directory, "", LIMITS)) {
+      String line = "{\"id\":%d,\"version\":%d,\"amount\":7}\n";
+      long earlierId = fixture.testNode.commitLines(line.formatted(1, 900) + line.formatted(99, 5));
+      fixture.database.putRows(createRows(0, 50, 1));
+      fixture.changeSchema(SOURCE_DDL);
+
+      assertThat(fixture.readRows(fixture.getLatestId())).isEmpty();
+      assertThat(fixture.readRows(earlierId).orElseThrow()).hasSize(2);
+      assertThatThrownBy(() -> fixture.testNode.commitLines(line.formatted(1, 901)))
+          .hasMessageContaining("table t0 follows source shop, which is its only writer");
+      fixture.startOwner();
+      fixture.waitUntilEqual();
+      assertThat(fixture.getState().progress().version()).isGreaterThan(900);
+
+      fixture.changeSchema("DROP SOURCE shop");
+      waitUntil(() -> fixture.node.getCluster().state().getSources().states().isEmpty(), TIMEOUT);
+      assertThat(fixture.database.slotGenerations).isEmpty();
+      long laterId = fixture.testNode.commitLines(line.formatted(99, 5_000));
+      assertThat(fixture.readRows(laterId).orElseThrow()).hasSize(51);
+    }
+  }
+
+  @Test
+  void invalidRowOfALargeTransactionStopsTheSourceAtAReadableState() throws Exception {
+    try (var fixture = startStreaming(SOURCE_DDL)) {
+      Map<RowKey, Row> validRows = fixture.database.getRows();
+      fixture.database.putRows(
+          LongStream.range(0, 200).mapToObj(id -> createRow(id, id == 150 ? -1 : 2)).toList());
+
+      assertThat(fixture.waitUntilStopped()).contains("public.t0 (id='150')", "amount >= 0");
+      assertThat(fixture.readRows(fixture.getLatestId())).contains(validRows);
+      assertThat(fixture.database.slotGenerations).isEmpty();
+      fixture.database.putRows(List.of(createRow(150, 3)));
+      fixture.proposeStep(new SourceStep.RequestResync(AbsentRows.DEFAULT));
+      fixture.waitUntilEqual();
+    }
+  }
+
+  @Test
+  void nextOwnerFinishesAPartlyWrittenTransactionWithoutACopy() throws Exception {
+    try (var fixture = startStreaming(SOURCE_DDL)) {
+      long generation = fixture.getState().claim().generation();
+      AtomicInteger commitCount = new AtomicInteger();
+      fixture.commitFault =
+          commit -> commitCount.incrementAndGet() > 3 ? new CompletableFuture<>() : commit.get();
+      fixture.database.putRows(createRows(0, 200, 2));
+      waitUntil(() -> fixture.getState().progress().pendingChanges() != null, TIMEOUT);
+      fixture.database.putRows(createRows(0, 1, 3));
+      assertThat(fixture.readRows(fixture.getLatestId())).isEmpty();
+
+      waitUntil(() -> commitCount.get() > 3, TIMEOUT);
+      fixture.commitFault = commit -> commit.get();
+      fixture.startOwner();
+      fixture.waitUntilEqual();
+      assertThat(fixture.getState().claim().generation()).isEqualTo(generation);
+    }
+  }
+
+  @Test
+  void verificationFindsChangesThatBypassedTheLogAndResyncWritesOnlyThose() throws Exception {
+    try (var fixture = startStreaming(SOURCE_DDL)) {
+      assertThat(verifySource(fixture).differences()).isEmpty();
+      Map<RowKey, Row> rows = new TreeMap<>(fixture.database.getRows());
+      rows.remove(new RowKey(0, 1));
+      List.of(createRow(2, 8), createRow(77, 1)).forEach(row -> rows.put(row.key(), row));
+      fixture.database.commit(List.of(), rows);
+
+      SourceVerification.Result result = verifySource(fixture);
+      assertThat(result.rowCount()).isEqualTo(10);
+      assertThat(result.differences())
+          .containsExactlyInAnyOrder(
+              "public.t0 (id='1'): only in the lake",
+              "public.t0 (id='2'): differs in amount",
+              "public.t0 (id='77'): only in the database");
+
+      long eventCount = countEvents(fixture);
+      fixture.proposeStep(new SourceStep.RequestResync(AbsentRows.DEFAULT));
+      fixture.waitUntilEqual();
+      assertThat(countEvents(fixture)).isEqualTo(eventCount + 3);
+    }
+  }
+
+  @Test
+  void addedColumnHidesOnlyLaterViewsUntilItIsCopied() throws Exception {
+    try (var fixture = startStreaming(SOURCE_DDL)) {
+      fixture.database.fault =
+          () -> {
+            throw new IOException("jdbc:fake://db refused " + SourceFixture.PASSWORD);
+          };
+      fixture.changeSchema(
+          """
+          ALTER TABLE t0 ADD COLUMN extra BIGINT;
+          CREATE MATERIALIZED VIEW later AS SELECT extra, COUNT(*) AS n FROM t0 GROUP BY 1
+          """);
+      waitUntil(
+          () ->
+              fixture
+                  .node
+                  .getCluster()
+                  .lake()
+                  .catalog()
+                  .getVersions()
+                  .listActiveBackfills()
+                  .isEmpty(),
+          TIMEOUT);
+      waitUntil(() -> fixture.getStatus().error() != null, TIMEOUT);
+
+      assertThat(fixture.getStatus().state()).isEqualTo("copying");
+      assertThat(fixture.getStatus().error()).endsWith("[redacted] refused [redacted]");
+      assertThat(fixture.readRows(fixture.getLatestId())).contains(fixture.database.getRows());
+      assertThat(fixture.queryView("later", fixture.getLatestId())).isEmpty();
+      fixture.database.fault = () -> {};
+      fixture.waitUntilEqual();
+      assertThat(fixture.queryView("later", fixture.getLatestId())).isPresent();
+    }
+  }
+
+  @Test
+  void copyDeletesNoKeptRowUnlessTheOperatorChoosesThat() throws Exception {
+    try (var fixture = startStreaming(SOURCE_DDL + " WITH (dropped_partitions = 'keep')")) {
+      Map<RowKey, Row> allRows = fixture.database.getRows();
+      fixture.database.commit(List.of(), Map.of());
+      assertThat(verifySource(fixture).keptRowCount()).isEqualTo(10);
+
+      fixture.proposeStep(new SourceStep.RequestResync(AbsentRows.DEFAULT));
+      assertThat(fixture.waitUntilStopped()).contains("--absent-rows");
+      fixture.proposeStep(new SourceStep.RequestResync(AbsentRows.KEEP));
+      waitUntil(() -> fixture.getStatus().state().equals("streaming"), TIMEOUT);
+      assertThat(fixture.readRows(fixture.getLatestId())).contains(allRows);
+      fixture.proposeStep(new SourceStep.RequestResync(AbsentRows.DELETE));
+      fixture.waitUntilEqual();
+    }
+  }
+
+  @Test
+  void erasureIsRefusedWhileTheDatabaseHasTheValue() throws Exception {
+    try (var fixture = startStreaming(SOURCE_DDL)) {
+      ErasureCheck check = new ErasureCheck(new NodeSourceLake(fixture.node));
+      List<List<String>> keys = List.of(List.of("1"), List.of("2"));
+      var command = new Command.StartErasure(new Erasure(0, List.of(3), keys), 0);
+      Map<RowKey, Row> rows = new TreeMap<>(fixture.database.getRows());
+      fixture.database.commit(List.of(new Change(rows.remove(new RowKey(0, 1)), null, true)), rows);
+      fixture.waitUntilEqual();
+
+      assertThatThrownBy(() -> check.checkErasure(command).join())
+          .hasCauseInstanceOf(RequestException.class)
+          .hasMessageContainingAll("row [2] of table t0 still has a value of note", "to NULL");
+      fixture.database.putRows(List.of(new Row(new RowKey(0, 2), 1, null)));
+      fixture.waitUntilEqual();
+      assertThat(check.checkErasure(command)).succeedsWithin(TIMEOUT);
+    }
+  }
+
+  private SourceFixture startStreaming(String ddl) throws Exception {
+    SourceFixture fixture = new SourceFixture(directory, ddl, LIMITS);
+    fixture.database.putRows(createRows(0, 10, 1));
+    fixture.startOwner();
+    fixture.waitUntilEqual();
+    return fixture;
+  }
+
+  private static SourceVerification.Result verifySource(SourceFixture fixture) throws Exception {
+    fixture.proposeStep(new SourceStep.RequestVerification());
+    waitUntil(() -> getVerification(fixture).result() != null, TIMEOUT);
+    SourceVerification.Result result = Objects.requireNonNull(getVerification(fixture).result());
+    assertThat(result.error()).isNull();
+    return result;
+  }
+
+  private static SourceVerification getVerification(SourceFixture fixture) {
+    return Objects.requireNonNull(fixture.getState().verification());
+  }
+
+  private static long countEvents(SourceFixture fixture) {
+    return fixture.node.getCluster().state().getLatest().totalRowCount();
+  }
+
+  private static List<Row> createRows(long firstId, long endId, long amount) {
+    return LongStream.range(firstId, endId).mapToObj(id -> createRow(id, amount)).toList();
+  }
+
+  private static Row createRow(long id, long amount) {
+    return new Row(new RowKey(0, id), amount, "note");
+  }
+}
