@@ -43,7 +43,7 @@ final class ArchitectureTest {
           Set.of("schema", "store"),
           Set.of("access"),
           Set.of("change", "lake", "tool.client"),
-          Set.of("cluster", "lake.datafile", "rollup", "tool.verify"),
+          Set.of("cluster", "dataflow", "lake.datafile", "rollup", "tool.verify"),
           Set.of("lake.iceberg", "ingest", "lake.maintenance", "merge", "query.plan"),
           Set.of("ingest.load", "query.execute"),
           Set.of("query.format"),
@@ -56,7 +56,7 @@ final class ArchitectureTest {
           Set.of("tool.cli"));
 
   private static final Set<String> EXACT_PACKAGES =
-      Set.of("schema", "change", "merge", "rollup", "sql", "api.postgres");
+      Set.of("schema", "change", "dataflow", "merge", "rollup", "sql", "api.postgres");
   private static final Pattern FLOATING_OPCODE =
       Pattern.compile("[DF](A?LOAD|A?STORE|CONST|ADD|SUB|MUL|DIV|REM|NEG|CMP|RETURN|2).*|.2[DF]");
   private static final Pattern FLOATING_DESCRIPTOR =

@@ -17,6 +17,11 @@ import java.util.function.Predicate;
  *   <li>each accumulator's addend but the row count's;
  *   <li>the row count's addend, unless it is 1.
  * </ol>
+ *
+ * <p>From feature level 4, a record may instead have the {@link RowChange}s for one operator
+ * bucket. Its <em>destination id</em> stands in place of the shard id, and is at least the number
+ * of shards. A 0 follows, and then each change: the arrangement id, the key and the other values,
+ * each after its length, and the weight. In a chunk these records come first.
  */
 public final class Changes {
   /** Stands for a NULL time, and for the time of a view without one. It sorts last. */
@@ -38,7 +43,13 @@ public final class Changes {
     return sizeBytes > MAX_ORDINARY_ARRAY_BYTES;
   }
 
-  /** Returns the records of {@code changes} that belong to one of {@code shardIds}. */
+  /** Returns whether a chunk has records for operator buckets. */
+  public static boolean hasRowChanges(byte[] chunk, int shardCount) {
+    ChangeReader reader = new ChangeReader(chunk);
+    return reader.nextRecord() && reader.shardId() >= shardCount;
+  }
+
+  /** Returns the records of {@code changes} whose shard or destination is in {@code shardIds}. */
   public static byte[] retainShards(byte[] changes, BitSet shardIds) {
     return retainRecords(changes, reader -> shardIds.get(reader.shardId()));
   }

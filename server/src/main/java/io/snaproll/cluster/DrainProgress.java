@@ -21,7 +21,10 @@ public record DrainProgress(int pendingBucketCount, int pendingShardCount, boole
             cluster,
             membership,
             drained.hasRole(Member.Role.MERGE) ? membership.bucketOwners() : List.of(),
-            (owner, bucketId) -> peers.getMergeProgress(owner).getRestoredSnapshotId(bucketId)),
+            (owner, bucketId) ->
+                peers
+                    .getMergeProgress(owner)
+                    .findMinRestoredSnapshotId(cluster.lake().getBucketLayout(), bucketId)),
         countPending(
             cluster,
             membership,

@@ -8,6 +8,7 @@ import io.snaproll.cluster.ProgressReports.Report;
 import io.snaproll.cluster.Reachability.Connectivity;
 import io.snaproll.cluster.RelayLinks.Interest;
 import io.snaproll.cluster.UpstreamSelector.FeedState;
+import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member;
 import io.snaproll.runtime.Environment;
@@ -74,19 +75,41 @@ public final class Peers {
    * indexes of {@code lazyBucketIds} are still downloading.
    *
    * @param hasIndexFailure whether one of its indexes failed recently, as on a full disk
+   * @param operatorSnapshotIds like {@code snapshotIds}, from the first operator bucket on
+   * @param minOperatorSnapshotId the lowest of the operator buckets that run, also in a replay of
+   *     the past; {@code Long.MAX_VALUE} without one
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record MergeProgress(
-      long[] snapshotIds, List<Integer> lazyBucketIds, boolean hasIndexFailure) {
-    public static final MergeProgress NONE = new MergeProgress(new long[0], List.of(), false);
+      long[] snapshotIds,
+      List<Integer> lazyBucketIds,
+      boolean hasIndexFailure,
+      long[] operatorSnapshotIds,
+      long minOperatorSnapshotId) {
+    public static final MergeProgress NONE =
+        new MergeProgress(new long[0], List.of(), false, new long[0], Long.MAX_VALUE);
 
     public long getSnapshotId(int bucketId) {
-      return bucketId < snapshotIds.length ? snapshotIds[bucketId] : -1;
+      boolean isOperator = BucketLayout.isOperator(bucketId);
+      long[] ids = isOperator ? operatorSnapshotIds : snapshotIds;
+      int index = isOperator ? bucketId - BucketLayout.MAX_BUCKET_COUNT : bucketId;
+      return index < ids.length ? ids[index] : -1;
     }
 
     /** Like {@link #getSnapshotId}, but -1 until the node has the bucket's whole index. */
     public long getRestoredSnapshotId(int bucketId) {
       return lazyBucketIds.contains(bucketId) ? -1 : getSnapshotId(bucketId);
+    }
+
+    /**
+     * Returns the lowest restored snapshot of a key bucket and of those that are placed with it.
+     */
+    public long findMinRestoredSnapshotId(BucketLayout layout, int keyBucketId) {
+      return layout
+          .streamColocatedIds(keyBucketId)
+          .mapToLong(this::getRestoredSnapshotId)
+          .min()
+          .orElse(-1);
     }
   }
 

@@ -19,7 +19,7 @@ public record Erasure(int tableId, List<Integer> columnIndexes, List<List<String
   public static final int MAX_KEY_COUNT = 10_000;
 
   public boolean isReadBy(View view) {
-    return view.table().id() == tableId && columnIndexes.stream().anyMatch(view::readsColumn);
+    return columnIndexes.stream().anyMatch(index -> view.readsColumn(tableId, index));
   }
 
   /** Returns a mask for the rows of any version of {@code table}. */

@@ -1,10 +1,12 @@
 package io.snaproll.lake;
 
+import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The erasures in the log, and the progress of the last. The key index is rewritten before the
@@ -62,8 +64,19 @@ public record Erasures(
 
   /** Returns whether {@code view} reads a column of an erasure past {@link Phase#KEY_INDEX}. */
   public boolean hasColumnOf(View view) {
-    return columnIndexesByTableId.getOrDefault(view.table().id(), List.of()).stream()
-        .anyMatch(view::readsColumn);
+    return findColumnOf(view) != null;
+  }
+
+  /** Returns the name of a column for which {@link #hasColumnOf} is true, or null. */
+  public @Nullable String findColumnOf(View view) {
+    for (Table table : view.tables()) {
+      for (int index : columnIndexesByTableId.getOrDefault(table.id(), List.of())) {
+        if (view.readsColumn(table.id(), index)) {
+          return table.columns().get(index).name();
+        }
+      }
+    }
+    return null;
   }
 
   Erasures start(Erasure erasure, long entryId) {

@@ -34,10 +34,11 @@ public record Lake(
     return catalog.getVersions().getLatest();
   }
 
-  /** Like {@link #schema}, for the key buckets. */
+  /** Like {@link #schema}, for the buckets. */
   public BucketLayout getBucketLayout() {
+    SchemaCatalog.Versions versions = catalog.getVersions();
     return new BucketLayout(
-        config.bucketCount(), catalog.getVersions().history().splitSnapshotIds());
+        config.bucketCount(), versions.history().splitSnapshotIds(), versions.stageSnapshotIds());
   }
 
   /** Creates a lake in {@code store}, which must not hold one. */

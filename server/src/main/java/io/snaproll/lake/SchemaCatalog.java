@@ -16,8 +16,23 @@ import java.util.concurrent.ConcurrentHashMap;
  * Thread-safe.
  */
 public final class SchemaCatalog {
-  /** A history, and its compiled versions from 0 on. */
-  public record Versions(SchemaHistory history, List<Schema> schemas) {
+  /** A history, its compiled versions from 0 on, and the {@link BucketLayout}'s stages. */
+  public record Versions(SchemaHistory history, List<Schema> schemas, List<Long> stageSnapshotIds) {
+    Versions(SchemaHistory history, List<Schema> schemas) {
+      this(history, schemas, listStageSnapshotIds(history, schemas));
+    }
+
+    private static List<Long> listStageSnapshotIds(SchemaHistory history, List<Schema> schemas) {
+      List<Long> snapshotIds = new ArrayList<>();
+      for (Schema schema : schemas) {
+        while (snapshotIds.size() < schema.dataflow().stageCount()) {
+          int version = schema.version();
+          snapshotIds.add(version == 0 ? 0 : history.changes().get(version - 1).snapshotId());
+        }
+      }
+      return List.copyOf(snapshotIds);
+    }
+
     public Schema getLatest() {
       return schemas.getLast();
     }

@@ -74,6 +74,6 @@ public record Sources(List<SourceState> states, List<SourceGap> gaps) {
 
   /** Returns every table on which the rows of {@code view} depend. */
   private static List<Integer> listTableIds(View view) {
-    return List.of(view.table().id());
+    return view.tables().stream().map(Table::id).toList();
   }
 }

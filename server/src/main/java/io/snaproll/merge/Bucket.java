@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.CorruptDataException;
+import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Pack;
@@ -12,7 +13,7 @@ import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.KeyIndexFactory;
 import java.io.IOException;
-import java.util.List;
+import java.util.Collection;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,16 +67,25 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
     return replica == null || replica.isStopped() ? null : replica;
   }
 
-  /** Returns the running replica's tail, or null if there is none. */
-  @Nullable ChangeTail findTail() {
-    BucketReplica running = findReplica();
-    return running == null ? null : running.tail();
+  int getId() {
+    return bucketId;
   }
 
   /** Returns the last merged snapshot, or -1 without a running replica. */
   long getSnapshotId() {
-    ChangeTail tail = findTail();
-    return tail == null ? -1 : tail.getLastSnapshotId();
+    BucketReplica running = findReplica();
+    return running == null ? -1 : running.getSnapshotId();
+  }
+
+  /** Returns {@code Long.MAX_VALUE} if none of {@code buckets} is a running operator bucket. */
+  static long findMinOperatorSnapshotId(Collection<? extends Bucket> buckets) {
+    long snapshotId = Long.MAX_VALUE;
+    for (Bucket bucket : buckets) {
+      if (BucketLayout.isOperator(bucket.bucketId) && bucket.getSnapshotId() >= 0) {
+        snapshotId = Math.min(snapshotId, bucket.getSnapshotId());
+      }
+    }
+    return snapshotId;
   }
 
   long getMissingBytes() {
@@ -94,7 +104,8 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
   }
 
   boolean isAssigned() {
-    return getOwnerIds().contains(cluster.self().nodeId()) || mustReplaceOwners();
+    return MergeContext.getOwnerIds(cluster, bucketId).contains(cluster.self().nodeId())
+        || mustReplaceOwners();
   }
 
   /**
@@ -189,10 +200,6 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
         });
   }
 
-  private List<String> getOwnerIds() {
-    return cluster.state().getMembership().bucketOwners().get(bucketId);
-  }
-
   /**
    * A substitute that is still restoring when the owner returns would only compete with the owner's
    * restore and with its own node's queries. Its files stay until the handover.
@@ -213,6 +220,11 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
   /** Returns the newest snapshot whose checkpoint a new replica may start from. */
   long getMaxStartSnapshotId() {
     return context.getLatestSnapshotId();
+  }
+
+  /** A replica that was rewound must pass through every snapshot, for whoever lacks its changes. */
+  private long getMaxSkipSnapshotId(long maxRestoredSnapshotId) {
+    return maxRestoredSnapshotId == NO_RESTORE || hasCaughtUp ? getMaxStartSnapshotId() : 0;
   }
 
   private void handleIndexFailure(@Nullable IOException failure) {
@@ -251,13 +263,18 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
                 .addKeyValue("snapshot_id", index.getSnapshotId())
                 .log("Opened a bucket");
             maxRestoreSnapshotId = NO_RESTORE;
-            replica = new BucketReplica(context, bucketId, index);
+            replica =
+                new BucketReplica(
+                    context, bucketId, index, () -> getMaxSkipSnapshotId(maxSnapshotId));
             openListener.accept(replica);
           };
         });
   }
 
-  /** Downloads what the local index lacks, unless replaying those events is less work. */
+  /**
+   * Downloads what the local index lacks, unless replaying those events is less work. The input of
+   * an operator bucket may have expired instead.
+   */
   private KeyIndex openNewestIndex() throws IOException {
     KeyIndex index = openLocalIndex();
     long latestSnapshotId = getMaxStartSnapshotId();
@@ -268,8 +285,12 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
     long checkpointId =
         new IndexCheckpoints(cluster.lake(), bucketId).findRestorePoint(latestSnapshotId);
     if (checkpointId > index.getSnapshotId()) {
-      long eventCount = estimateEventCount(index.getSnapshotId() + 1, checkpointId);
-      index.restore(checkpointId, eventCount * DOWNLOAD_BYTES_PER_EVENT);
+      index.restore(
+          checkpointId,
+          BucketLayout.isOperator(bucketId)
+              ? Long.MAX_VALUE
+              : estimateEventCount(index.getSnapshotId() + 1, checkpointId)
+                  * DOWNLOAD_BYTES_PER_EVENT);
     }
     return index;
   }

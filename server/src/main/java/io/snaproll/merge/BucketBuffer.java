@@ -55,6 +55,10 @@ final class BucketBuffer {
     delayLakeRead();
   }
 
+  int getBucketId() {
+    return bucketId;
+  }
+
   /** Returns the position of the first change that has not arrived. */
   ChangePosition getEnd() {
     return end;

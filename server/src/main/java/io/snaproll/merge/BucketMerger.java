@@ -1,6 +1,5 @@
 package io.snaproll.merge;
 
-import io.snaproll.change.ChangeWriter;
 import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Lake;
@@ -17,21 +16,21 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns one bucket's events into changes. A merge covers consecutive snapshots, and returns their
- * changes in ranges of bounded size. One thread at a time uses it.
+ * Turns one key bucket's events into changes. A merge covers consecutive snapshots, and returns
+ * their changes in ranges of bounded size. One thread at a time uses it.
  */
-final class BucketMerger {
+final class BucketMerger implements Merger {
   private static final int MAX_EXPECTED_GROUP_COUNT = 4096;
   private static final long MAX_CODEC_BYTES_OF_ALL_BUCKETS = Runtime.getRuntime().maxMemory() / 32;
 
   private final int bucketId;
   private final Lake lake;
-  private final int shardCount;
   private final BucketEntries entries;
   private final LongAdder staleEventCount;
   private final SchemaCatalog catalog;
@@ -43,6 +42,7 @@ final class BucketMerger {
   private final RowCodecCache codecs;
   private int codecSchemaVersion = -1;
   private @Nullable ViewProjector projector;
+  private @Nullable Merge unfinishedMerge;
 
   /** The overlay must not be sealed until it is finished. */
   final class Merge {
@@ -61,10 +61,7 @@ final class BucketMerger {
       return new SnapshotMerge.Context(
           entries,
           new StoredValues(entries, keys),
-          new ChunkWriter(
-              bucketId,
-              snapshots.getFirst().snapshotId(),
-              new ChangeWriter(shardCount, groupCount)),
+          new ChunkWriter(lake.config(), bucketId, snapshots.getFirst().snapshotId(), groupCount),
           codecs,
           staleEventCount);
     }
@@ -84,7 +81,8 @@ final class BucketMerger {
           context
               .chunks()
               .beginSnapshot(
-                  keys,
+                  keys.activeBucketCount(),
+                  keys.activeBucketId() == bucketId,
                   lake.config().findSuccessorId(snapshot.snapshotId()),
                   erasedViews.getSecondChunkIndex(snapshot.snapshotId()));
           current = new SnapshotMerge(context, views, snapshot, keys.activeBucketId());
@@ -94,6 +92,7 @@ final class BucketMerger {
         }
       }
       codecs.evictExcessCodecs();
+      unfinishedMerge = isFinished() ? null : this;
       return context.chunks().takeRange();
     }
 
@@ -111,26 +110,40 @@ final class BucketMerger {
             key -> entries.get(key, 0),
             MAX_CODEC_BYTES_OF_ALL_BUCKETS / lake.getBucketLayout().countBuckets());
     this.lake = lake;
-    shardCount = lake.config().shardCount();
     catalog = lake.catalog();
     eraser = new BucketEraser(catalog);
     erasedViews = ErasedViews.fromCatalog(catalog);
   }
 
-  BucketEntries getEntries() {
+  @Override
+  public BucketEntries getEntries() {
     return entries;
   }
 
   /** Begins to merge the next snapshots, once the previous merge is finished. */
   Merge beginMerge(List<SnapshotEvents> snapshots) {
-    return new Merge(snapshots);
+    unfinishedMerge = new Merge(snapshots);
+    return unfinishedMerge;
   }
 
-  /**
-   * Returns what the bucket can report about the active backfills, once it has merged {@code
-   * snapshotId}. An overflow is an entry of the index, so a restored replica reports it too.
-   */
-  List<Command.ReportBackfill> listBackfillReports(long snapshotId) throws IOException {
+  @Override
+  public boolean hasInput() {
+    return unfinishedMerge != null;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return unfinishedMerge == null;
+  }
+
+  @Override
+  public ChangeRange resume() throws IOException {
+    return Objects.requireNonNull(unfinishedMerge).resume();
+  }
+
+  /** An overflow is an entry of the index, so a restored replica reports it too. */
+  @Override
+  public List<Command.ReportBackfill> listBackfillReports(long snapshotId) throws IOException {
     List<Command.ReportBackfill> reports = new ArrayList<>();
     for (Backfill backfill : catalog.getVersions().listActiveBackfills()) {
       byte[] overflow = entries.get(ViewProjector.createOverflowKey(backfill.viewId()), 0);

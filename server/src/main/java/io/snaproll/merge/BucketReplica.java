@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import io.snaproll.change.Changes;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.CorruptDataException;
+import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Erasures;
 import io.snaproll.lake.Member;
@@ -18,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,10 +46,18 @@ final class BucketReplica {
     void run(BucketMerger merger, long snapshotId) throws IOException;
   }
 
+  private enum MergeState {
+    FINISHED,
+    HAS_INPUT,
+    /** An operator bucket has consumed a part of a snapshot's input. */
+    AWAITING_INPUT
+  }
+
   private final MergeContext context;
   private final int bucketId;
   private final KeyIndex index;
-  private final BucketMerger merger;
+  private final Merger merger;
+  private final LongSupplier maxSkipSnapshotId;
   private final BucketEntries entries;
   private final ChangeLog changeLog;
   private final ChangeTail tail;
@@ -59,7 +69,7 @@ final class BucketReplica {
   private int bucketCount;
   private long bufferBytes;
   private ChangePosition durableEnd;
-  private BucketMerger.@Nullable Merge unfinishedMerge;
+  private MergeState mergeState = MergeState.FINISHED;
 
   /** The end of the last range that had an oversized chunk; see {@link Changes#isOversized}. */
   private ChangePosition oversizedEnd;
@@ -82,15 +92,22 @@ final class BucketReplica {
   private boolean hasWaitingSubscriber;
   private @Nullable IOException indexFailure;
 
-  BucketReplica(MergeContext context, int bucketId, KeyIndex index) {
+  BucketReplica(
+      MergeContext context, int bucketId, KeyIndex index, LongSupplier maxSkipSnapshotId) {
+    this.maxSkipSnapshotId = maxSkipSnapshotId;
     this.context = context;
     this.bucketId = bucketId;
     this.index = index;
     Cluster cluster = context.cluster();
-    merger = new BucketMerger(cluster.lake(), bucketId, index, context.staleEventCount());
+    merger =
+        isOperator()
+            ? new OperatorMerger(cluster.lake(), cluster.environment(), bucketId, index)
+            : new BucketMerger(cluster.lake(), bucketId, index, context.staleEventCount());
     changeLog = new ChangeLog(cluster.lake(), bucketId);
     entries = merger.getEntries();
-    tail = new ChangeTail(bucketId, index.getSnapshotId());
+    long emptySnapshotId =
+        isOperator() ? cluster.lake().getBucketLayout().getStartSnapshotId(bucketId) : 0;
+    tail = new ChangeTail(bucketId, Math.max(index.getSnapshotId(), emptySnapshotId));
     durableEnd = tail.getStart();
     oversizedEnd = durableEnd;
     splitter = new BucketSplitter(context, bucketId);
@@ -110,6 +127,15 @@ final class BucketReplica {
 
   int getBucketId() {
     return bucketId;
+  }
+
+  /** Returns the newest snapshot whose checkpoint may replace this replica if its input expires. */
+  long getMaxSkipSnapshotId() {
+    return maxSkipSnapshotId.getAsLong();
+  }
+
+  private boolean isOperator() {
+    return BucketLayout.isOperator(bucketId);
   }
 
   ChangeTail tail() {
@@ -139,8 +165,12 @@ final class BucketReplica {
   }
 
   /** Returns whether the last merge needs {@link #resumeMerges}. */
+  boolean hasInput() {
+    return mergeState == MergeState.HAS_INPUT;
+  }
+
   boolean hasUnfinishedMerge() {
-    return unfinishedMerge != null;
+    return mergeState != MergeState.FINISHED;
   }
 
   /** Returns the size of the overlay that a flush is writing. */
@@ -177,7 +207,7 @@ final class BucketReplica {
       return null;
     }
     try {
-      return merger.readRow(tableId, key, getSnapshotId());
+      return ((BucketMerger) merger).readRow(tableId, key, getSnapshotId());
     } catch (IOException e) {
       fail(e);
       return null;
@@ -199,7 +229,7 @@ final class BucketReplica {
         context.coordinator(),
         () -> {
           try {
-            read.run(merger, snapshotId);
+            read.run((BucketMerger) merger, snapshotId);
           } catch (UncheckedIOException e) {
             throw requireNonNull(e.getCause());
           }
@@ -255,7 +285,14 @@ final class BucketReplica {
    */
   void beginMerge(List<SnapshotEvents> snapshots) {
     int firstIndex = Iterables.indexOf(snapshots, next -> next.snapshotId() > getSnapshotId());
-    unfinishedMerge = merger.beginMerge(snapshots.subList(firstIndex, snapshots.size()));
+    var _ = ((BucketMerger) merger).beginMerge(snapshots.subList(firstIndex, snapshots.size()));
+    mergeState = MergeState.HAS_INPUT;
+  }
+
+  /** Like {@link #beginMerge}, for an operator bucket. */
+  void addInput(OperatorMerger.Input input) {
+    ((OperatorMerger) merger).addInput(input);
+    mergeState = MergeState.HAS_INPUT;
   }
 
   /**
@@ -268,9 +305,8 @@ final class BucketReplica {
     return () -> {
       List<Runnable> results = new ArrayList<>();
       for (BucketReplica replica : replicas) {
-        BucketMerger.Merge merge = requireNonNull(replica.unfinishedMerge);
-        results.add(replica.runMerge(merge));
-        if (!merge.isFinished()) {
+        results.add(replica.runMerge());
+        if (replica.merger.hasInput()) {
           break;
         }
       }
@@ -281,14 +317,17 @@ final class BucketReplica {
     };
   }
 
-  private Runnable runMerge(BucketMerger.Merge merge) {
+  private Runnable runMerge() {
     try {
       long diskReadCount = entries.getDiskReadCount();
-      ChangeRange range = merge.resume();
+      ChangeRange range = merger.resume();
       List<Command.ReportBackfill> reports =
           merger.listBackfillReports(range.end().snapshotId() - 1);
       return () -> {
-        unfinishedMerge = merge.isFinished() ? null : merge;
+        mergeState =
+            merger.isFinished()
+                ? MergeState.FINISHED
+                : merger.hasInput() ? MergeState.HAS_INPUT : MergeState.AWAITING_INPUT;
         reports.forEach(this::propose);
         diskBound = entries.getDiskReadCount() > diskReadCount;
         tail.append(range, context.getNowMillis());
@@ -363,7 +402,11 @@ final class BucketReplica {
           new KeyIndex.PendingErasure(
               erasures.count(),
               erasures.startSnapshotId(),
-              () -> BucketEraser.createRewriter(table, erasures, index)));
+              // Only dropped views read an erased column, and a compaction removes their pages.
+              () ->
+                  isOperator()
+                      ? (_, value) -> value
+                      : BucketEraser.createRewriter(table, erasures, index)));
     }
   }
 
@@ -373,7 +416,8 @@ final class BucketReplica {
 
   private void updateBucketCount() {
     Cluster cluster = context.cluster();
-    int newCount = cluster.lake().getBucketLayout().countBuckets();
+    BucketLayout layout = cluster.lake().getBucketLayout();
+    int newCount = layout.countBuckets() + layout.countOperatorBuckets();
     if (newCount != bucketCount) {
       bucketCount = newCount;
       bufferBytes = BufferLimits.of(cluster.environment(), cluster.lake()).replicaBytes();
@@ -414,10 +458,15 @@ final class BucketReplica {
         context.purpose() == MergeContext.Purpose.LIVE ? MAX_UNFLUSHED_EMPTY_SNAPSHOT_COUNT : 1;
     boolean hasWork =
         countFlushableBytes() > 0
-            || (getErasures().phase() == Erasures.Phase.KEY_INDEX
-                && getSnapshotId() >= durableEnd.snapshotId())
+            || (delaysErasure() && getSnapshotId() >= durableEnd.snapshotId())
             || getSnapshotId() + 1 - durableEnd.snapshotId() >= maxEmptyCount;
     return isFull() || hasUnflushedOversizedChunk() || (hasWork && nowMillis >= nextFlushMillis);
+  }
+
+  /** The checkpoints of an operator bucket also retain the change logs that it reads. */
+  private boolean delaysErasure() {
+    Erasures.Phase phase = getErasures().phase();
+    return isOperator() ? phase != Erasures.Phase.COMPLETE : phase == Erasures.Phase.KEY_INDEX;
   }
 
   private void writeSegment(ChangeRange range, Runnable onDurable) {
@@ -532,7 +581,9 @@ final class BucketReplica {
           long sizeBytes = index.estimateEntryBytes();
           return () -> {
             checkpointing = false;
-            splitter.proposeDueStep(sizeBytes);
+            if (!isOperator()) {
+              splitter.proposeDueStep(sizeBytes);
+            }
           };
         },
         failure -> {

@@ -1,5 +1,6 @@
 package io.snaproll.merge;
 
+import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Lake;
 import io.snaproll.runtime.Environment;
 
@@ -20,7 +21,8 @@ record BufferLimits(
   private static final long MAX_REPLICA_BYTES = 8L << 20;
 
   static BufferLimits of(Environment environment, Lake lake) {
-    int bucketCount = lake.getBucketLayout().countBuckets();
+    BucketLayout layout = lake.getBucketLayout();
+    int bucketCount = layout.countBuckets() + layout.countOperatorBuckets();
     long heapBytes = Math.min(MAX_SCALED_HEAP_BYTES, environment.heapBytes());
     return new BufferLimits(
         Math.min(MAX_REPLICA_BYTES, heapBytes / 32 / bucketCount),

@@ -14,10 +14,13 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A serving node's source of changes: routes replies to its subscriptions. Thread-safe. */
+/** A node's source of changes: routes replies to its subscriptions. Thread-safe. */
 public final class ChangeFeed {
   /** The last snapshot of a subscriber that follows the log. */
   public static final long END_OF_LOG = Long.MAX_VALUE;
+
+  /** Shards read the changes of every stage. */
+  static final int LAST_STAGE = Integer.MAX_VALUE;
 
   private static final int READ_THREAD_COUNT = 12;
 
@@ -107,12 +110,18 @@ public final class ChangeFeed {
    */
   public Subscription subscribe(
       BitSet shardIds, long firstSnapshotId, Executor executor, Runnable listener) {
-    return subscribe(shardIds, firstSnapshotId, this::findNearestRelay, executor, listener);
+    return subscribe(
+        shardIds, LAST_STAGE, firstSnapshotId, this::findNearestRelay, executor, listener);
   }
 
-  /** {@code relay} supplies the reader to fetch from, or null for the merge nodes. */
+  /**
+   * Subscribes to the buckets up to {@code maxStage}. {@code shardIds} may have the destination ids
+   * of operator buckets. {@code relay} supplies the reader to fetch from, or null for the merge
+   * nodes.
+   */
   ChangeSubscription subscribe(
       BitSet shardIds,
+      int maxStage,
       long firstSnapshotId,
       Supplier<@Nullable Member> relay,
       Executor executor,
@@ -125,6 +134,7 @@ public final class ChangeFeed {
                 cluster,
                 subscriptionId,
                 (BitSet) shardIds.clone(),
+                maxStage,
                 relay,
                 executor,
                 readExecutor,

@@ -82,7 +82,8 @@ record ChangeRange(
   }
 
   ChangeRange retainShards(BitSet shardIds, int shardCount) {
-    if (shardIds.nextClearBit(0) >= shardCount) {
+    if (shardIds.nextClearBit(0) >= shardCount
+        && chunks.stream().noneMatch(chunk -> Changes.hasRowChanges(chunk.changes(), shardCount))) {
       return this;
     }
     List<ChangeChunk> retained = new ArrayList<>();

@@ -2,8 +2,10 @@ package io.snaproll.merge;
 
 import io.snaproll.merge.index.KeyIndexFactory;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -17,7 +19,7 @@ final class ChangeRegenerator {
 
   private final MergeContext context;
   private final KeyIndexFactory factory;
-  private final List<ScratchBucket> buckets = new ArrayList<>();
+  private final Map<Integer, ScratchBucket> bucketsById = new LinkedHashMap<>();
   private final List<MergePipeline> pipelines = new ArrayList<>();
 
   /** By bucket, the first missing snapshot of its latest request. */
@@ -32,15 +34,21 @@ final class ChangeRegenerator {
     lastActiveMillis = context.getNowMillis();
   }
 
-  void addBucket() {
-    buckets.add(new ScratchBucket(buckets.size()));
+  void addBucket(int bucketId) {
+    bucketsById.put(bucketId, new ScratchBucket(bucketId));
+  }
+
+  /** A scratch replica that waits for the next request retains no change log. */
+  long findMinOperatorSnapshotId() {
+    long snapshotId = Bucket.findMinOperatorSnapshotId(bucketsById.values());
+    return snapshotId < lastSnapshotId ? snapshotId : Long.MAX_VALUE;
   }
 
   void handleRequest(ChangeMessages.RegenerateChunks request) {
     lastActiveMillis = context.getNowMillis();
     lastSnapshotId = Math.max(lastSnapshotId, request.lastSnapshotId());
     requestedSnapshotIds.put(request.bucketId(), request.position().snapshotId());
-    buckets.get(request.bucketId()).regenerate(request.position());
+    Objects.requireNonNull(bucketsById.get(request.bucketId())).regenerate(request.position());
   }
 
   void advance() {
@@ -50,12 +58,12 @@ final class ChangeRegenerator {
       requestedSnapshotIds.clear();
       lastSnapshotId = 0;
     }
-    buckets.forEach(Bucket::advance);
+    bucketsById.values().forEach(Bucket::advance);
     MergePipeline.removeDissolved(pipelines);
     for (MergePipeline pipeline : pipelines) {
       if (!pipeline.hasMerged(lastSnapshotId)) {
         lastActiveMillis = context.getNowMillis();
-        pipeline.advance(false, buckets.stream().anyMatch(Bucket::isOpening));
+        pipeline.advance(false, bucketsById.values().stream().anyMatch(Bucket::isOpening));
       }
     }
   }
@@ -66,20 +74,17 @@ final class ChangeRegenerator {
   }
 
   final class ScratchBucket extends Bucket {
-    private final int bucketId;
-
     ScratchBucket(int bucketId) {
       super(
           context,
           factory,
           bucketId,
-          replica -> pipelines.add(new MergePipeline(context, replica)));
-      this.bucketId = bucketId;
+          replica -> pipelines.add(new MergePipeline(context, replica, () -> lastSnapshotId)));
     }
 
     @Override
     boolean isAssigned() {
-      return requestedSnapshotIds.containsKey(bucketId);
+      return requestedSnapshotIds.containsKey(getId());
     }
 
     @Override
@@ -89,7 +94,7 @@ final class ChangeRegenerator {
 
     @Override
     long getMaxStartSnapshotId() {
-      return requestedSnapshotIds.getOrDefault(bucketId, 1L) - 1;
+      return requestedSnapshotIds.getOrDefault(getId(), 1L) - 1;
     }
   }
 }

@@ -1,9 +1,10 @@
 package io.snaproll.merge;
 
 import io.snaproll.cluster.Cluster;
-import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ final class ChangeRelay {
   private final Executor executor;
   private final ChangeServer server;
   private final long maxTailBytes;
-  private final List<ChangeTail> tails = new ArrayList<>();
+  private final Map<Integer, ChangeTail> tailsByBucketId = new HashMap<>();
   private @Nullable ChangeSubscription subscription;
 
   ChangeRelay(Cluster cluster, ChangeFeed feed) {
@@ -51,17 +52,21 @@ final class ChangeRelay {
       shardIds.set(0, cluster.lake().config().shardCount());
       subscription =
           feed.subscribe(
-              shardIds, snapshotId + 1, cluster.relayLinks()::findRelay, executor, this::forward);
-      addTails(subscription.takeRanges());
+              shardIds,
+              ChangeFeed.LAST_STAGE,
+              snapshotId + 1,
+              cluster.relayLinks()::findRelay,
+              executor,
+              this::forward);
+      subscription.takeRanges().forEach(this::getTail);
     }
-    return bucketId < tails.size() ? tails.get(bucketId) : null;
+    return tailsByBucketId.get(bucketId);
   }
 
-  /** {@code ranges} has one range for each bucket, and a split adds a bucket. */
-  private void addTails(List<ChangeRange> ranges) {
-    for (ChangeRange range : ranges.subList(tails.size(), ranges.size())) {
-      tails.add(new ChangeTail(range.bucketId(), range.start().snapshotId() - 1));
-    }
+  /** A split or a new stage adds a bucket, whose tail starts with its first range. */
+  private ChangeTail getTail(ChangeRange range) {
+    return tailsByBucketId.computeIfAbsent(
+        range.bucketId(), id -> new ChangeTail(id, range.start().snapshotId() - 1));
   }
 
   private void forward() {
@@ -75,11 +80,9 @@ final class ChangeRelay {
     }
     long nowMillis = cluster.environment().monotonicMillis();
     List<ChangeRange> ranges = subscription.takeRanges();
-    addTails(ranges);
-    ranges.forEach(range -> tails.get(range.bucketId()).append(range, nowMillis));
+    ranges.forEach(range -> getTail(range).append(range, nowMillis));
     server.answerPendingFetches();
-    ranges.forEach(
-        range -> tails.get(range.bucketId()).trim(range.start(), maxTailBytes, nowMillis));
+    ranges.forEach(range -> getTail(range).trim(range.start(), maxTailBytes, nowMillis));
   }
 
   private void closeIfIdle() {
@@ -92,7 +95,7 @@ final class ChangeRelay {
     if (subscription != null) {
       subscription.close();
       subscription = null;
-      tails.clear();
+      tailsByBucketId.clear();
     }
   }
 }

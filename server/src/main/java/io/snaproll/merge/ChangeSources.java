@@ -3,8 +3,9 @@ package io.snaproll.merge;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -28,25 +29,20 @@ final class ChangeSources {
   private final Cluster cluster;
 
   /** By bucket id, the most that any replica had merged at the previous choice. */
-  private long[] availableSnapshotIds = {};
+  private final Int2LongMap availableSnapshotIds = new Int2LongOpenHashMap();
 
-  private long[] redundancyEndMillis = {};
+  private final Int2LongMap redundancyEndMillis = new Int2LongOpenHashMap();
 
   ChangeSources(Cluster cluster) {
     this.cluster = cluster;
+    redundancyEndMillis.defaultReturnValue(Long.MIN_VALUE);
   }
 
   /**
    * Returns the bucket ids to request from each node. Call it at an interval that is well above a
    * message's delay, with the first snapshot that each bucket lacks.
    */
-  Map<Member, BitSet> choose(long[] nextSnapshotIds) {
-    int knownCount = availableSnapshotIds.length;
-    if (knownCount < nextSnapshotIds.length) {
-      availableSnapshotIds = Arrays.copyOf(availableSnapshotIds, nextSnapshotIds.length);
-      redundancyEndMillis = Arrays.copyOf(redundancyEndMillis, nextSnapshotIds.length);
-      Arrays.fill(redundancyEndMillis, knownCount, nextSnapshotIds.length, Long.MIN_VALUE);
-    }
+  Map<Member, BitSet> choose(Map<Integer, Long> nextSnapshotIds) {
     Membership membership = cluster.state().getMembership();
     List<Member> servers = membership.listMembers(Member.Role.SERVE);
     List<Member> mergers =
@@ -59,13 +55,14 @@ final class ChangeSources {
     mergers.sort(Comparator.comparing(member -> !member.equals(cluster.self())));
     long nowMillis = cluster.environment().monotonicMillis();
     Map<Member, BitSet> bucketIdsBySource = new LinkedHashMap<>();
-    for (int bucketId = 0; bucketId < nextSnapshotIds.length; bucketId++) {
+    for (Map.Entry<Integer, Long> next : nextSnapshotIds.entrySet()) {
+      int bucketId = next.getKey();
       if (servers.size() <= MAX_REDUNDANT_SERVER_COUNT
-          || nextSnapshotIds[bucketId] <= availableSnapshotIds[bucketId]) {
-        redundancyEndMillis[bucketId] = nowMillis + REDUNDANCY_MILLIS;
+          || next.getValue() <= availableSnapshotIds.get(bucketId)) {
+        redundancyEndMillis.put(bucketId, nowMillis + REDUNDANCY_MILLIS);
       }
-      List<String> ownerIds = membership.bucketOwners().get(bucketId);
-      boolean isRedundant = nowMillis < redundancyEndMillis[bucketId];
+      List<String> ownerIds = MergeContext.getOwnerIds(cluster, bucketId);
+      boolean isRedundant = nowMillis < redundancyEndMillis.get(bucketId);
       for (Member source : chooseForBucket(bucketId, mergers, ownerIds, isRedundant)) {
         bucketIdsBySource.computeIfAbsent(source, _ -> new BitSet()).set(bucketId);
       }
@@ -77,13 +74,13 @@ final class ChangeSources {
       int bucketId, List<Member> mergers, List<String> ownerIds, boolean isRedundant) {
     List<Member> replicas = new ArrayList<>();
     Member preferred = null;
-    availableSnapshotIds[bucketId] = -1;
+    availableSnapshotIds.put(bucketId, -1);
     for (Member member : mergers) {
       long snapshotId = cluster.peers().getMergeProgress(member).getSnapshotId(bucketId);
       boolean isOwner = ownerIds.contains(member.nodeId());
       if (isOwner || snapshotId >= 0) {
         replicas.add(member);
-        availableSnapshotIds[bucketId] = Math.max(availableSnapshotIds[bucketId], snapshotId);
+        availableSnapshotIds.mergeLong(bucketId, snapshotId, Math::max);
       }
       if (preferred == null
           && isOwner

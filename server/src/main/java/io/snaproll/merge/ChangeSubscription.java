@@ -1,7 +1,9 @@
 package io.snaproll.merge;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.snaproll.change.Changes;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.BucketLayout;
@@ -18,10 +20,13 @@ import io.snaproll.runtime.FailureLog;
 import io.snaproll.runtime.Trigger;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +45,7 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
       Cluster cluster,
       long subscriptionId,
       BitSet shardIds,
+      int maxStage,
       Supplier<@Nullable Member> relay,
       Executor executor,
       Executor readExecutor,
@@ -52,8 +58,9 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   private final Runnable listener;
   private final Runnable closeListener;
   private final Trigger refetchTrigger;
-  private final List<BucketBuffer> buffers = new ArrayList<>();
-  private final List<ReplicaComparison> comparisons = new ArrayList<>();
+  private final NavigableMap<Integer, BucketBuffer> buffersById = new TreeMap<>();
+  private final Collection<BucketBuffer> buffers = buffersById.values();
+  private final Map<Integer, ReplicaComparison> comparisonsById = new HashMap<>();
   private final Map<Member, PendingFetch> pendingFetches = new HashMap<>();
   private final ChangeSources sources;
   private Map<Member, BitSet> bucketIdsBySource = Map.of();
@@ -63,6 +70,10 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   private long coveredSnapshotId;
 
   private long nextSnapshotId;
+
+  /** In {@link #pollInOrder}, the buckets below this id have no further chunk of the snapshot. */
+  private int nextOrderedBucketId;
+
   private long lastRequestId;
   private boolean hasLiveRelay;
   private boolean closed;
@@ -91,11 +102,7 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
     List<byte[]> changeArrays = new ArrayList<>(buffers.size());
     for (BucketBuffer buffer : buffers) {
       if (buffer.hasChunk(nextSnapshotId, endsSnapshot)) {
-        boolean wasFull = buffer.isFull();
-        changeArrays.add(buffer.takeChunk());
-        if (wasFull && !buffer.isFull()) {
-          refetchTrigger.fire();
-        }
+        changeArrays.add(takeChunk(buffer));
         if (!endsSnapshot && Changes.isOversized(changeArrays.getLast().length)) {
           break;
         }
@@ -105,6 +112,42 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
       nextSnapshotId++;
     }
     return new ChangeFeed.Chunks(changeArrays, endsSnapshot);
+  }
+
+  /**
+   * Like {@link #poll}, but returns all chunks of one bucket before those of the next, so their
+   * sequence does not depend on when they arrive. The local log must have the next snapshot.
+   */
+  OperatorMerger.@Nullable Input pollInOrder() {
+    subscribeToNewBuckets();
+    if (!canPoll()) {
+      return null;
+    }
+    long snapshotId = nextSnapshotId;
+    List<byte[]> changeArrays = new ArrayList<>();
+    for (BucketBuffer buffer : buffersById.tailMap(nextOrderedBucketId).values()) {
+      while (buffer.hasChunk(snapshotId, false) || buffer.hasChunk(snapshotId, true)) {
+        changeArrays.add(takeChunk(buffer));
+      }
+      if (buffer.getEnd().snapshotId() <= snapshotId) {
+        nextOrderedBucketId = buffer.getBucketId();
+        return changeArrays.isEmpty()
+            ? null
+            : new OperatorMerger.Input(snapshotId, changeArrays, false);
+      }
+    }
+    nextOrderedBucketId = 0;
+    nextSnapshotId = cluster.lake().config().findSuccessorId(snapshotId);
+    return new OperatorMerger.Input(snapshotId, changeArrays, true);
+  }
+
+  private byte[] takeChunk(BucketBuffer buffer) {
+    boolean wasFull = buffer.isFull();
+    byte[] changes = buffer.takeChunk();
+    if (wasFull && !buffer.isFull()) {
+      refetchTrigger.fire();
+    }
+    return changes;
   }
 
   @Override
@@ -124,10 +167,9 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
 
   @Override
   public void requestRegeneration(long lastSnapshotId) {
-    for (int bucketId = 0; bucketId < buffers.size(); bucketId++) {
-      BucketBuffer buffer = buffers.get(bucketId);
+    for (BucketBuffer buffer : buffers) {
       if (buffer.hasGap() && buffer.getEnd().snapshotId() <= lastSnapshotId) {
-        requestRegeneration(bucketId, buffer.getEnd(), lastSnapshotId);
+        requestRegeneration(buffer.getBucketId(), buffer.getEnd(), lastSnapshotId);
       }
     }
   }
@@ -163,8 +205,8 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
     Member relay = startedOnUnwritableLake() ? null : context.relay().get();
     hasLiveRelay = relay != null && cluster.peers().hasContact(relay);
     BitSet relayedIds = new BitSet();
-    for (int bucketId = 0; relay != null && bucketId < buffers.size(); bucketId++) {
-      relayedIds.set(bucketId, !buffers.get(bucketId).needsMergeNode());
+    for (BucketBuffer buffer : buffers) {
+      relayedIds.set(buffer.getBucketId(), relay != null && !buffer.needsMergeNode());
     }
     bucketIdsBySource = new LinkedHashMap<>();
     if (relayedIds.cardinality() < buffers.size()) {
@@ -186,11 +228,21 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
     // In this order: a layout is published before its snapshot.
     coveredSnapshotId = cluster.state().getLatest().id() + 1;
     BucketLayout layout = cluster.lake().getBucketLayout();
-    for (int id = buffers.size(); id < layout.countActiveBuckets(coveredSnapshotId); id++) {
-      long startId = Math.max(firstSnapshotId, layout.getSplitSnapshotId(id) + 1);
-      buffers.add(new BucketBuffer(context, id, startId, this::handleLakeRead));
-      comparisons.add(new ReplicaComparison(cluster, context.executor()));
+    int stageCount = Math.min(context.maxStage(), layout.stageSnapshotIds().size());
+    if (buffers.size()
+        < layout.countActiveBuckets(coveredSnapshotId) + stageCount * layout.initialCount()) {
+      layout
+          .streamIds()
+          .filter(id -> layout.getStage(id) <= stageCount && !buffersById.containsKey(id))
+          .filter(id -> layout.getStartSnapshotId(id) < coveredSnapshotId)
+          .forEach(id -> addBuffer(id, layout.getStartSnapshotId(id) + 1));
     }
+  }
+
+  private void addBuffer(int bucketId, long firstChangeSnapshotId) {
+    long startId = Math.max(firstSnapshotId, firstChangeSnapshotId);
+    buffersById.put(bucketId, new BucketBuffer(context, bucketId, startId, this::handleLakeRead));
+    comparisonsById.put(bucketId, new ReplicaComparison(cluster, context.executor()));
   }
 
   private void subscribeToNewBuckets() {
@@ -246,17 +298,17 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
     }
     boolean endsFetch = reply.endsFetch();
     for (ChangeRange range : reply.ranges()) {
-      BucketBuffer buffer = buffers.get(range.bucketId());
+      BucketBuffer buffer = requireNonNull(buffersById.get(range.bucketId()));
       // A relay may also send the differently cut chunks of a legacy segment.
       if (!sender.isReader()) {
-        comparisons.get(range.bucketId()).checkRange(sender.nodeId(), range);
+        requireNonNull(comparisonsById.get(range.bucketId())).checkRange(sender.nodeId(), range);
       }
       buffer.add(range);
       // The buffer is full, or an earlier reply was lost.
       endsFetch |= buffer.getEnd().isBefore(range.end());
     }
     for (TrimmedTail tail : reply.trimmedTails()) {
-      BucketBuffer buffer = buffers.get(tail.bucketId());
+      BucketBuffer buffer = requireNonNull(buffersById.get(tail.bucketId()));
       if (sender.isReader()) {
         buffer.recordRelayTrim(tail.start());
       } else {
@@ -337,16 +389,15 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
     }
   }
 
-  private long[] listRequestedSnapshotIds() {
-    return buffers.stream()
-        .mapToLong(buffer -> buffer.isFull() ? Long.MAX_VALUE : buffer.getEnd().snapshotId())
-        .toArray();
+  private Map<Integer, Long> listRequestedSnapshotIds() {
+    return Maps.transformValues(
+        buffersById, buffer -> buffer.isFull() ? Long.MAX_VALUE : buffer.getEnd().snapshotId());
   }
 
   private FetchChunks createFetch(Member source, BitSet bucketIds) {
     List<BucketRequest> requests = new ArrayList<>();
-    for (int bucketId = 0; bucketId < buffers.size(); bucketId++) {
-      BucketBuffer buffer = buffers.get(bucketId);
+    for (BucketBuffer buffer : buffers) {
+      int bucketId = buffer.getBucketId();
       if (bucketIds.get(bucketId) && !buffer.isFull()) {
         requests.add(
             new BucketRequest(

@@ -1,8 +1,12 @@
 package io.snaproll.merge;
 
 import io.snaproll.change.ChangeWriter;
-import io.snaproll.merge.index.KeyRange;
+import io.snaproll.change.RowChangeWriter;
+import io.snaproll.dataflow.OperatorOutput;
+import io.snaproll.lake.LakeConfig;
+import io.snaproll.schema.Arrangement;
 import io.snaproll.schema.Contribution;
+import io.snaproll.schema.Projection;
 import io.snaproll.schema.View;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +17,7 @@ import java.util.List;
  * yields. Whatever moves them needs a new version of the change log and of its messages, or other
  * chunk indexes; see {@link ErasedViews}. One thread at a time uses it.
  */
-final class ChunkWriter {
+final class ChunkWriter implements OperatorOutput {
   private static final long MAX_SUM_BYTES = 1L << 20;
 
   /** A subscription may hold a chunk of every bucket, so more buckets cut smaller ones. */
@@ -29,6 +33,7 @@ final class ChunkWriter {
 
   private final int bucketId;
   private final ChangeWriter changes;
+  private final RowChangeWriter rowChanges;
   private List<ChangeChunk> chunks = new ArrayList<>();
   private ChangePosition start;
   private ChangePosition position;
@@ -39,18 +44,20 @@ final class ChunkWriter {
   private long inputBytes;
   private long outputBytes;
 
-  ChunkWriter(int bucketId, long firstSnapshotId, ChangeWriter changes) {
+  ChunkWriter(LakeConfig config, int bucketId, long firstSnapshotId, int expectedGroupCount) {
     this.bucketId = bucketId;
-    this.changes = changes;
+    changes = new ChangeWriter(config.shardCount(), expectedGroupCount);
+    rowChanges = new RowChangeWriter(config.shardCount(), config.bucketCount());
     start = ChangePosition.startOf(firstSnapshotId);
     position = start;
   }
 
-  void beginSnapshot(KeyRange keys, long successorId, int secondChunkIndex) {
+  /** {@code bucketCount} is that of the buckets whose chunks a subscription holds together. */
+  void beginSnapshot(int bucketCount, boolean publishing, long successorId, int secondChunkIndex) {
     this.secondChunkIndex = secondChunkIndex;
     this.successorId = successorId;
-    maxSumBytes = Math.min(MAX_SUM_BYTES, MAX_SUM_BYTES_OF_ALL_BUCKETS / keys.activeBucketCount());
-    publishing = keys.activeBucketId() == bucketId;
+    maxSumBytes = Math.min(MAX_SUM_BYTES, MAX_SUM_BYTES_OF_ALL_BUCKETS / bucketCount);
+    this.publishing = publishing;
   }
 
   /** Returns false while the bucket copies another, which publishes the same changes. */
@@ -58,28 +65,41 @@ final class ChunkWriter {
     return publishing;
   }
 
-  /** See {@link ChangeWriter#append}. */
-  void append(View view, Contribution contribution, boolean retraction) {
+  @Override
+  public long append(View view, Projection projection, Contribution contribution, long weight) {
     if (!publishing) {
       recordInput(TYPICAL_CHANGE_BYTES);
-      return;
+      return weight;
     }
-    recordInput(changes.append(view, contribution, retraction));
-    if (changes.getSumBytes() + KEY_WEIGHT * changes.getKeyBytes() >= maxSumBytes) {
+    Arrangement target = projection.findTarget();
+    long appendedWeight = weight;
+    if (target != null) {
+      recordInput(rowChanges.append(target, contribution, weight));
+    } else {
+      if (Math.abs(weight) > 1) {
+        appendedWeight = Long.signum(weight) * contribution.multiplyAddends(Math.abs(weight));
+      }
+      recordInput(changes.append(view, contribution, weight < 0));
+    }
+    long incompressibleBytes = changes.getKeyBytes() + rowChanges.getSizeBytes();
+    if (changes.getSumBytes() + KEY_WEIGHT * incompressibleBytes >= maxSumBytes) {
       finishChunk(false);
     }
+    return appendedWeight;
   }
 
   void finishSnapshot() {
     finishChunk(true);
   }
 
-  void recordInput(int sizeBytes) {
+  @Override
+  public void recordInput(int sizeBytes) {
     inputBytes += sizeBytes;
   }
 
   /** Returns whether the merge should return {@link #takeRange} before its next change. */
-  boolean shouldYield() {
+  @Override
+  public boolean shouldYield() {
     return outputBytes >= maxSumBytes / KEY_WEIGHT || inputBytes >= YIELD_INPUT_BYTES;
   }
 
@@ -94,7 +114,8 @@ final class ChunkWriter {
   }
 
   private void finishChunk(boolean endsSnapshot) {
-    ChangeChunk chunk = new ChangeChunk(position, endsSnapshot, changes.finish());
+    ChangeChunk chunk =
+        new ChangeChunk(position, endsSnapshot, rowChanges.finish(changes.finish()));
     if (!chunk.canBeOmitted()) {
       chunks.add(chunk);
       outputBytes += chunk.estimateSizeBytes();

@@ -2,6 +2,7 @@ package io.snaproll.merge;
 
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
+import io.snaproll.common.UuidText;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
 import java.util.Arrays;

@@ -24,6 +24,7 @@ import java.util.function.BiFunction;
  */
 record MergeContext(
     Cluster cluster,
+    ChangeFeed feed,
     Purpose purpose,
     Executor coordinator,
     Workers liveWorkers,
@@ -67,10 +68,15 @@ record MergeContext(
   }
 
   static MergeContext create(
-      Cluster cluster, Executor coordinator, long checkpointIntervalMillis, long maxBucketBytes) {
+      Cluster cluster,
+      ChangeFeed feed,
+      Executor coordinator,
+      long checkpointIntervalMillis,
+      long maxBucketBytes) {
     Environment environment = cluster.environment();
     return new MergeContext(
         cluster,
+        feed,
         Purpose.LIVE,
         coordinator,
         Workers.create(environment::createExecutor, "merge-live", environment.processorCount()),
@@ -93,6 +99,7 @@ record MergeContext(
   MergeContext toRegenerationContext() {
     return new MergeContext(
         cluster,
+        feed,
         Purpose.REGENERATION,
         coordinator,
         replayWorkers,
@@ -111,11 +118,16 @@ record MergeContext(
         failureLog);
   }
 
+  static List<String> getOwnerIds(Cluster cluster, int bucketId) {
+    int placementId = cluster.lake().getBucketLayout().getPlacementId(bucketId);
+    return cluster.state().getMembership().bucketOwners().get(placementId);
+  }
+
   /** Returns the assigned owners of a bucket that are live, in placement order. */
   static List<Member> listLiveOwners(Cluster cluster, int bucketId) {
     Membership membership = cluster.state().getMembership();
     List<Member> owners = new ArrayList<>();
-    for (String nodeId : membership.bucketOwners().get(bucketId)) {
+    for (String nodeId : getOwnerIds(cluster, bucketId)) {
       Member member = membership.findMember(nodeId);
       if (member != null && cluster.peers().isLive(cluster.peers().resolveProcess(member))) {
         owners.add(cluster.peers().resolveProcess(member));
@@ -154,7 +166,7 @@ record MergeContext(
   }
 
   boolean areOwnersRestored(int bucketId) {
-    int ownerCount = cluster.state().getMembership().bucketOwners().get(bucketId).size();
+    int ownerCount = getOwnerIds(cluster, bucketId).size();
     return ownerCount > 0 && countRestoredOwners(bucketId) == ownerCount;
   }
 

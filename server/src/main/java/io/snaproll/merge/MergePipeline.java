@@ -1,20 +1,19 @@
 package io.snaproll.merge;
 
-import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Member;
-import io.snaproll.lake.SchemaHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replicas that advance together, so that each snapshot is read once for all of them and their
- * changes are published at once. A replica that is ahead waits until the pipeline reaches it. A
- * pipeline that has caught up is live: from then on it never waits for another one. Replicas whose
- * lookups wait for the lake have separate pipelines. The coordinator thread owns it.
+ * Replicas of one stage that advance together, so that each snapshot is read once for all of them
+ * and their changes are published at once. A replica that is ahead waits until the pipeline reaches
+ * it. A pipeline that has caught up is live: from then on it never waits for another one. Replicas
+ * whose lookups wait for the lake have separate pipelines. The coordinator thread owns it.
  */
 final class MergePipeline {
   private static final Logger LOG = LoggerFactory.getLogger(MergePipeline.class);
@@ -33,22 +32,21 @@ final class MergePipeline {
   /** Each task may hold the buffers of one unfinished merge. */
   private static final int MAX_TASK_COUNT = 16;
 
-  /** More rows would leave the cache before they are merged. */
-  private static final int MAX_PREFETCH_ROW_COUNT = 65_536;
-
   private final MergeContext context;
   private final List<BucketReplica> replicas = new ArrayList<>();
   private final List<Runnable> completions = new ArrayList<>();
   private final long createMillis;
   private final long maxSealedBytes;
-  private EventPrefetcher prefetcher;
+  private final int stage;
+  private final PipelineInput input;
   private int runningTaskCount;
   private boolean live;
 
   /** From its first oversized chunk on, a step merges one bucket at a time. */
   private boolean hasOversizedChunks;
 
-  MergePipeline(MergeContext context, BucketReplica replica) {
+  /** {@code lastSnapshotId} is the end of a regeneration, or else {@link ChangeFeed#END_OF_LOG}. */
+  MergePipeline(MergeContext context, BucketReplica replica, LongSupplier lastSnapshotId) {
     this.context = context;
     createMillis = context.getNowMillis();
     maxSealedBytes =
@@ -56,7 +54,11 @@ final class MergePipeline {
             * BufferLimits.of(context.cluster().environment(), context.cluster().lake())
                 .maxOverlappedBytes();
     replicas.add(replica);
-    prefetcher = new EventPrefetcher(context, replica.getSnapshotId() + 1);
+    stage = context.cluster().lake().getBucketLayout().getStage(replica.getBucketId());
+    input =
+        stage == 0
+            ? new EventInput(context, replica.getSnapshotId() + 1)
+            : new ExchangeInput(context, stage, replica.getSnapshotId() + 1, lastSnapshotId);
   }
 
   /**
@@ -72,7 +74,7 @@ final class MergePipeline {
     if (hasUnfinishedMerge()) {
       return false;
     }
-    long snapshotId = prefetcher.getTakenSnapshotId();
+    long snapshotId = input.getTakenSnapshotId();
     if (!live && context.isCaughtUp(snapshotId)) {
       live = true;
       LOG.atDebug()
@@ -89,7 +91,7 @@ final class MergePipeline {
       }
     }
     if (replicas.isEmpty()) {
-      prefetcher.close();
+      input.close();
     }
     return replicas.isEmpty();
   }
@@ -114,25 +116,24 @@ final class MergePipeline {
         live || isNodeStarting ? context.liveWorkers() : context.replayWorkers();
     Executor mergeExecutor = isLazy() ? context.lazyMergeExecutor() : workers.mergeExecutor();
     if (runningTaskCount == 0 && !isReading() && !mustWaitForFlush()) {
-      if (hasUnfinishedMerge()) {
-        startTasks(hasOversizedChunks ? 1 : MAX_TASK_COUNT, List.of(), mergeExecutor);
+      if (hasInput()) {
+        startTasks(hasOversizedChunks ? 1 : MAX_TASK_COUNT, () -> {}, mergeExecutor);
       } else {
-        skipMergedSnapshots();
-        prefetcher.startReads(workers);
-        List<SnapshotEvents> snapshots = prefetcher.take();
-        if (!snapshots.isEmpty()) {
-          startMerge(snapshots, mergeExecutor);
+        PipelineInput.Step step = input.beginStep(replicas, workers);
+        if (step != null) {
+          startStep(step, mergeExecutor);
         }
       }
     }
-    prefetcher.startReads(workers);
+    input.startReads(workers);
   }
 
   /** A live pipeline neither waits for a replay's threads nor for a flush that a replay began. */
   private boolean canJoin(MergePipeline other) {
-    long snapshotId = prefetcher.getTakenSnapshotId();
-    long distance = snapshotId - other.prefetcher.getTakenSnapshotId();
-    if (distance < 0
+    long snapshotId = input.getTakenSnapshotId();
+    long distance = snapshotId - other.input.getTakenSnapshotId();
+    if (stage != other.stage
+        || distance < 0
         || isLazy() != other.isLazy()
         || (other.live && replicas.stream().anyMatch(BucketReplica::isFlushing))) {
       return false;
@@ -193,6 +194,15 @@ final class MergePipeline {
     return false;
   }
 
+  private boolean hasInput() {
+    for (BucketReplica replica : replicas) {
+      if (replica.hasInput()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean mustWaitForFlush() {
     long sealedBytes = 0;
     for (BucketReplica replica : replicas) {
@@ -204,43 +214,28 @@ final class MergePipeline {
     return sealedBytes > maxSealedBytes;
   }
 
-  private void skipMergedSnapshots() {
-    long snapshotId = replicas.stream().mapToLong(BucketReplica::getSnapshotId).min().orElseThrow();
-    if (snapshotId > prefetcher.getTakenSnapshotId()) {
-      prefetcher.close();
-      prefetcher = new EventPrefetcher(context, snapshotId + 1);
-    }
-  }
-
-  private void startMerge(List<SnapshotEvents> snapshots, Executor workerExecutor) {
+  private void startStep(PipelineInput.Step step, Executor workerExecutor) {
     hasOversizedChunks = false;
-    for (BucketReplica replica : replicas) {
-      if (replica.getSnapshotId() < snapshots.getLast().snapshotId()) {
-        replica.beginMerge(snapshots);
-      }
-    }
-    SchemaHistory history = context.cluster().lake().catalog().getVersions().history();
-    long rowCount = history.hasStep(snapshots.getLast().snapshotId()) ? Backfill.STEP_ROW_COUNT : 0;
-    for (SnapshotEvents snapshot : snapshots) {
-      rowCount += snapshot.rowCount();
-    }
     boolean isDiskBound = replicas.stream().anyMatch(BucketReplica::isDiskBound);
     long taskCount =
         isLazy()
             ? MAX_TASK_COUNT
-            : rowCount / (isDiskBound ? MIN_ROWS_PER_DISK_BOUND_TASK : MIN_ROWS_PER_TASK);
+            : step.rowCount() / (isDiskBound ? MIN_ROWS_PER_DISK_BOUND_TASK : MIN_ROWS_PER_TASK);
     startTasks(
         Math.clamp(taskCount, 1, MAX_TASK_COUNT),
-        rowCount <= MAX_PREFETCH_ROW_COUNT ? snapshots : List.of(),
+        step.prefetch(),
         live && taskCount <= 1 ? Runnable::run : workerExecutor);
   }
 
   /** Assigns the unfinished merges round-robin, so that those which have yielded come first. */
-  private void startTasks(int maxTaskCount, List<SnapshotEvents> prefetched, Executor executor) {
-    List<BucketReplica> unfinished =
-        replicas.stream().filter(BucketReplica::hasUnfinishedMerge).toList();
+  private void startTasks(int maxTaskCount, Runnable prefetch, Executor executor) {
+    List<BucketReplica> unfinished = replicas.stream().filter(BucketReplica::hasInput).toList();
     int taskCount = Math.min(maxTaskCount, unfinished.size());
     runningTaskCount = taskCount;
+    if (taskCount == 0) {
+      // Only replicas that have left needed this input, and more may be waiting.
+      context.coordinator().execute(() -> {});
+    }
     for (int taskIndex = 0; taskIndex < taskCount; taskIndex++) {
       List<BucketReplica> assigned = new ArrayList<>();
       for (int i = taskIndex; i < unfinished.size(); i += taskCount) {
@@ -249,7 +244,7 @@ final class MergePipeline {
       Supplier<Runnable> task = BucketReplica.resumeMerges(assigned);
       executor.execute(
           () -> {
-            prefetched.forEach(SnapshotEvents::prefetchRows);
+            prefetch.run();
             Runnable result = task.get();
             context.coordinator().execute(() -> finishTask(result));
           });

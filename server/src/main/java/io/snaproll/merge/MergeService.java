@@ -2,18 +2,22 @@ package io.snaproll.merge;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Peers;
+import io.snaproll.lake.BucketLayout;
 import io.snaproll.merge.ChangeMessages.RegenerateChunks;
 import io.snaproll.merge.index.KeyIndexFactory;
 import io.snaproll.runtime.Trigger;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The merge role: turns the events of each snapshot into changes for the key buckets on this node.
- * A bucket's changes are a function of the log alone, so replicas need no protocol to agree.
+ * The merge role: turns the events of each snapshot into changes for the key buckets on this node,
+ * and their row changes into those of its operator buckets. A bucket's changes are a function of
+ * the log alone, so replicas need no protocol to agree.
  *
  * <p>One coordinator thread owns all control state. Each completed task, new log entry and timer
  * tick leads to {@link #advance}, which starts whatever work has become possible.
@@ -30,7 +34,7 @@ public final class MergeService implements AutoCloseable {
   private final RowServer rowServer;
   private final VersionServer versionServer;
   private final ChangeRegenerator regenerator;
-  private final List<Bucket> buckets = new ArrayList<>();
+  private final Map<Integer, Bucket> bucketsById = new LinkedHashMap<>();
   private final List<MergePipeline> pipelines = new ArrayList<>();
   private boolean starting = true;
   private volatile boolean caughtUp;
@@ -39,6 +43,7 @@ public final class MergeService implements AutoCloseable {
   /** Creates a service that owns {@code factory}. Nothing runs until {@link #start}. */
   public MergeService(
       Cluster cluster,
+      ChangeFeed feed,
       KeyIndexFactory factory,
       long checkpointIntervalMillis,
       long maxBucketBytes) {
@@ -48,7 +53,7 @@ public final class MergeService implements AutoCloseable {
     trigger = new Trigger(executor, this::advance);
     context =
         MergeContext.create(
-            cluster, this::executeThenAdvance, checkpointIntervalMillis, maxBucketBytes);
+            cluster, feed, this::executeThenAdvance, checkpointIntervalMillis, maxBucketBytes);
     regenerator =
         new ChangeRegenerator(context.toRegenerationContext(), factory.createScratchFactory());
     addNewBuckets();
@@ -96,34 +101,45 @@ public final class MergeService implements AutoCloseable {
   }
 
   private void addPipeline(BucketReplica replica) {
-    pipelines.add(new MergePipeline(context, replica));
+    pipelines.add(new MergePipeline(context, replica, () -> ChangeFeed.END_OF_LOG));
   }
 
   /** A state that is being loaded publishes its layout before its placement. */
   private void addNewBuckets() {
     int placedCount = cluster.state().getMembership().bucketOwners().size();
-    while (buckets.size() < placedCount
-        && buckets.size() < cluster.lake().getBucketLayout().countBuckets()) {
-      buckets.add(new Bucket(context, factory, buckets.size(), this::addPipeline));
-      regenerator.addBucket();
+    BucketLayout layout = cluster.lake().getBucketLayout();
+    int count = Math.min(placedCount, layout.countBuckets()) + layout.countOperatorBuckets();
+    if (count > bucketsById.size()) {
+      layout
+          .streamIds()
+          .filter(id -> layout.getPlacementId(id) < placedCount && !bucketsById.containsKey(id))
+          .forEach(this::addBucket);
     }
   }
 
-  /** A subscriber may learn of a split before this node does. */
-  private @Nullable ChangeTail findTail(int bucketId) {
-    return bucketId < buckets.size() ? buckets.get(bucketId).findTail() : null;
+  private void addBucket(int bucketId) {
+    bucketsById.put(bucketId, new Bucket(context, factory, bucketId, this::addPipeline));
+    regenerator.addBucket(bucketId);
   }
 
+  /** A sender may learn of a split or a stage before this node does. */
   private @Nullable BucketReplica findReplica(int bucketId) {
-    return bucketId < buckets.size() ? buckets.get(bucketId).findReplica() : null;
+    Bucket bucket = bucketsById.get(bucketId);
+    return bucket == null ? null : bucket.findReplica();
+  }
+
+  private @Nullable ChangeTail findTail(int bucketId) {
+    BucketReplica replica = findReplica(bucketId);
+    return replica == null ? null : replica.tail();
   }
 
   private void regenerateChunks(RegenerateChunks request) {
-    if (request.bucketId() >= buckets.size()) {
+    Bucket bucket = bucketsById.get(request.bucketId());
+    if (bucket == null) {
       return;
     }
     if (request.lastSnapshotId() == ChangeFeed.END_OF_LOG) {
-      buckets.get(request.bucketId()).regenerate(request.position());
+      bucket.regenerate(request.position());
     } else {
       regenerator.handleRequest(request);
     }
@@ -132,14 +148,23 @@ public final class MergeService implements AutoCloseable {
   private List<Integer> listLazyBucketIds() {
     return missingIndexBytes == 0
         ? List.of()
-        : IntStream.range(0, buckets.size())
-            .filter(id -> buckets.get(id).getMissingBytes() > 0)
-            .boxed()
+        : bucketsById.values().stream()
+            .filter(bucket -> bucket.getMissingBytes() > 0)
+            .map(Bucket::getId)
             .toList();
+  }
+
+  /** Each kind of bucket is added in the order of its ids. */
+  private long[] listSnapshotIds(boolean ofOperators) {
+    return bucketsById.values().stream()
+        .filter(bucket -> BucketLayout.isOperator(bucket.getId()) == ofOperators)
+        .mapToLong(Bucket::getSnapshotId)
+        .toArray();
   }
 
   private void advance() {
     addNewBuckets();
+    Collection<Bucket> buckets = bucketsById.values();
     changeServer.answerPendingFetches();
     rowServer.answerPendingLookups();
     buckets.forEach(Bucket::advance);
@@ -147,12 +172,18 @@ public final class MergeService implements AutoCloseable {
     MergePipeline.removeDissolved(pipelines);
     boolean isBucketOpening = buckets.stream().anyMatch(Bucket::isOpening);
     pipelines.forEach(pipeline -> pipeline.advance(starting, isBucketOpening));
-    long[] snapshotIds = buckets.stream().mapToLong(Bucket::getSnapshotId).toArray();
     missingIndexBytes = buckets.stream().mapToLong(Bucket::getMissingBytes).sum();
     cluster
         .peers()
         .setMergeProgress(
-            new Peers.MergeProgress(snapshotIds, listLazyBucketIds(), context.hasIndexFailure()));
+            new Peers.MergeProgress(
+                listSnapshotIds(false),
+                listLazyBucketIds(),
+                context.hasIndexFailure(),
+                listSnapshotIds(true),
+                Math.min(
+                    Bucket.findMinOperatorSnapshotId(buckets),
+                    regenerator.findMinOperatorSnapshotId())));
     caughtUp = cluster.isActingMember() && buckets.stream().noneMatch(Bucket::isLagging);
     starting &= !caughtUp && cluster.peers().getServeProgress(cluster.self()).snapshotId() < 0;
     regenerator.advance();

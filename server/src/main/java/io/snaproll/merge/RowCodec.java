@@ -2,6 +2,7 @@ package io.snaproll.merge;
 
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
+import io.snaproll.common.UuidText;
 import io.snaproll.lake.Erasure;
 import io.snaproll.merge.index.Overlay;
 import io.snaproll.schema.ColumnType;

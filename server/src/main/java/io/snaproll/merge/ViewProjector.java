@@ -11,6 +11,7 @@ import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.merge.index.KeyRange;
 import io.snaproll.merge.index.RankRange;
 import io.snaproll.schema.Contribution;
+import io.snaproll.schema.Projection;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
@@ -21,15 +22,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns one bucket's rows into the changes of the views of one schema version. A view that is being
- * backfilled takes only the keys that its steps have covered; see {@link Backfill}. One thread at a
- * time uses it.
+ * Turns one bucket's rows into the changes of the views of one schema version, or of their
+ * arrangements. A view that is being backfilled takes only the keys that its steps have covered;
+ * see {@link Backfill}. One thread at a time uses it.
  */
 final class ViewProjector {
   private static final RankRange ALL_KEYS = RankRange.ofParts(0, 1, 1);
 
   private static final class Target {
     final View view;
+    final Projection scan;
     final Contribution contribution;
     RankRange coveredKeys = ALL_KEYS;
     @Nullable String unsavedOverflow;
@@ -43,10 +45,11 @@ final class ViewProjector {
     /** Ingestion has not validated the values that an erasure leaves. */
     final boolean readsErasedColumn;
 
-    Target(View view, boolean readsErasedColumn) {
+    Target(View view, Projection scan, boolean readsErasedColumn) {
+      this.scan = scan;
       this.view = view;
       this.readsErasedColumn = readsErasedColumn;
-      contribution = new Contribution(view);
+      contribution = new Contribution(scan);
     }
   }
 
@@ -70,7 +73,13 @@ final class ViewProjector {
                 table ->
                     schema.viewsOf(table).stream()
                         .filter(view -> !erasedViews.mustSkip(schema, view))
-                        .map(view -> new Target(view, erasedViews.contains(schema, view)))
+                        .flatMap(
+                            view ->
+                                view.listScans(table.id()).stream()
+                                    .map(
+                                        scan ->
+                                            new Target(
+                                                view, scan, erasedViews.contains(schema, view))))
                         .toArray(Target[]::new))
             .toArray(Target[][]::new);
     Arrays.stream(targetsByTableId)
@@ -179,7 +188,7 @@ final class ViewProjector {
    */
   boolean resumeBackfills(RowCodecCache codecs, ChunkWriter changes) throws IOException {
     for (Target target : backfilledTargets) {
-      RowCodec codec = codecs.getCodec(target.view.table().id());
+      RowCodec codec = codecs.getCodec(target.scan.input().id());
       if (target.stepRows != null && !appendRows(target, target.stepRows, codec, changes)) {
         return false;
       }
@@ -201,8 +210,8 @@ final class ViewProjector {
 
   private boolean appendRows(Target target, OrderedScan scan, RowCodec codec, ChunkWriter changes)
       throws IOException {
-    KeyEncoder keyEncoder = new KeyEncoder(target.view.table());
-    RowBatch keyRow = new RowBatch(target.view.table(), 1);
+    KeyEncoder keyEncoder = new KeyEncoder(target.scan.input());
+    RowBatch keyRow = new RowBatch(target.scan.input(), 1);
     keyRow.addRow();
     while (!changes.shouldYield()) {
       OrderedScan.Entry entry = scan.readNextEntry();
@@ -223,11 +232,11 @@ final class ViewProjector {
   private void appendChange(
       Target target, RowBatch rows, int rowIndex, boolean retraction, ChunkWriter changes) {
     try {
-      if (target.view.evaluate(rows, rowIndex, target.contribution)) {
+      if (target.scan.evaluate(rows, rowIndex, target.contribution)) {
         if (target.mayOverflow && target.view.hasGroupLimit()) {
-          target.contribution.checkTextSize();
+          target.contribution.checkTextSize(target.view);
         }
-        changes.append(target.view, target.contribution, retraction);
+        changes.append(target.view, target.scan, target.contribution, retraction ? -1 : 1);
       }
     } catch (ArithmeticException e) {
       if (target.mayOverflow) {

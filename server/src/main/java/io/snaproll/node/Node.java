@@ -10,6 +10,8 @@ import io.snaproll.ingest.kafka.KafkaStatistics;
 import io.snaproll.ingest.load.LoadService;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.lake.maintenance.Maintenance;
+import io.snaproll.merge.ChangeFeed;
+import io.snaproll.merge.ExchangeRetention;
 import io.snaproll.merge.MergeService;
 import io.snaproll.merge.RowLookups;
 import io.snaproll.merge.index.IndexCheckpoints;
@@ -54,12 +56,16 @@ public final class Node {
     long checkpointMillis = schedule.checkpointIntervalMillis();
     ingest = hasRole(Role.INGEST) ? new IngestService(cluster) : null;
     loads = hasRole(Role.INGEST) ? new LoadService(cluster) : null;
+    ChangeFeed feed = new ChangeFeed(cluster);
     merge =
         hasRole(Role.MERGE)
             ? new MergeService(
-                cluster, keyIndexFactory, checkpointMillis, schedule.maxBucketBytes())
+                cluster, feed, keyIndexFactory, checkpointMillis, schedule.maxBucketBytes())
             : null;
-    serve = hasRole(Role.SERVE) ? new ServeService(cluster, rollupStorage, checkpointMillis) : null;
+    serve =
+        hasRole(Role.SERVE)
+            ? new ServeService(cluster, feed, rollupStorage, checkpointMillis)
+            : null;
     schemaRetry = new SchemaRetry(cluster.log(), cluster.lake().catalog());
     rowLookups = new RowLookups(cluster);
     kafkaConsumers =
@@ -94,7 +100,11 @@ public final class Node {
             List.of(
                 new RestoreGrace(
                     cluster,
-                    new CheckpointExpiry(cluster.lake(), cluster::state, cluster.proposer())),
+                    new CheckpointExpiry(
+                        cluster.lake(),
+                        cluster::state,
+                        cluster.proposer(),
+                        new ExchangeRetention(cluster.lake(), cluster::state, cluster.peers()))),
                 () -> IndexCheckpoints.listExpiredKeys(cluster.lake())),
             number -> IndexCheckpoints.countErasedBuckets(cluster.lake(), number),
             () ->

@@ -3,8 +3,9 @@ package io.snaproll.schema;
 import java.util.Arrays;
 
 /**
- * What one row adds to a view: the dimension values of its group and one addend for each
- * accumulator. {@link View#evaluate} overwrites it, so one thread owns it and reuses it.
+ * What one row adds to a view or an arrangement: the dimension values of its group, or the
+ * arrangement's columns, and one addend for each accumulator. {@link Projection#evaluate}
+ * overwrites it, so one thread owns it and reuses it.
  */
 public final class Contribution {
   /** Each bucket and each spill thread has several copies of a group's key at once. */
@@ -19,15 +20,15 @@ public final class Contribution {
   private final byte[][] bytes;
   private final long[] accumulators;
 
-  public Contribution(View view) {
-    int dimensionCount = view.dimensions().size();
+  public Contribution(Projection projection) {
+    int dimensionCount = projection.columns().size();
     varchars = new boolean[dimensionCount];
     nulls = new boolean[dimensionCount];
     longs = new long[dimensionCount];
     bytes = new byte[dimensionCount][];
-    accumulators = new long[view.accumulatorCount()];
+    accumulators = new long[projection.accumulatorCount()];
     for (int i = 0; i < dimensionCount; i++) {
-      varchars[i] = view.dimensions().get(i).type().isVarchar();
+      varchars[i] = projection.columns().get(i).type().isVarchar();
       bytes[i] = EMPTY;
     }
   }
@@ -60,19 +61,41 @@ public final class Contribution {
   }
 
   /**
-   * Treats a group with too much text as an overflow, which refuses an event and fails a backfill.
-   *
-   * @throws ArithmeticException if the text exceeds {@link #MAX_TEXT_BYTES}
+   * Multiplies the addends by the largest factor up to {@code maxFactor}, which is positive, at
+   * which none overflows, and returns that factor.
    */
-  public void checkTextSize() {
+  public long multiplyAddends(long maxFactor) {
+    long factor = maxFactor;
+    for (int i = 0; i < accumulators.length && factor > 1; i++) {
+      if (accumulators[i] != 0) {
+        factor = Math.clamp(Math.abs(Long.MAX_VALUE / accumulators[i]), 1, factor);
+      }
+    }
+    for (int i = 0; i < accumulators.length; i++) {
+      accumulators[i] *= factor;
+    }
+    return factor;
+  }
+
+  /**
+   * Treats too much text as an overflow, which refuses an event and fails a backfill. The tables of
+   * {@code view} have equal shares of {@link #MAX_TEXT_BYTES}.
+   *
+   * @throws ArithmeticException if the text exceeds that share
+   */
+  public void checkTextSize(View view) {
     long textBytes = 0;
     for (byte[] text : bytes) {
       textBytes += text.length;
     }
-    if (textBytes > MAX_TEXT_BYTES) {
+    int tableCount = view.scans().size();
+    if (textBytes * tableCount > MAX_TEXT_BYTES) {
       throw new ArithmeticException(
-          "the text dimensions of a group have %d bytes, above the limit of %d"
-              .formatted(textBytes, MAX_TEXT_BYTES));
+          "the text %s have %d bytes, above the limit of %d"
+              .formatted(
+                  tableCount == 1 ? "dimensions of a group" : "values that a row adds to a join",
+                  textBytes,
+                  MAX_TEXT_BYTES / tableCount));
     }
   }
 

@@ -1,7 +1,9 @@
 package io.snaproll.schema;
 
+import io.snaproll.schema.plan.ViewPlan;
 import java.lang.ref.WeakReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A view that is compiled on first use, for all versions that have it. It is compiled again only if
@@ -9,16 +11,23 @@ import java.util.function.Supplier;
  */
 final class DeclaredView {
   private final String name;
+  private final @Nullable ViewPlan plan;
   private final Supplier<View> compiler;
   private WeakReference<View> reference = new WeakReference<>(null);
 
-  DeclaredView(String name, Supplier<View> compiler) {
+  DeclaredView(String name, @Nullable ViewPlan plan, Supplier<View> compiler) {
+    this.plan = plan;
     this.name = name;
     this.compiler = compiler;
   }
 
   String name() {
     return name;
+  }
+
+  /** Returns null for a view of one table, which leaves a planner no choice. */
+  @Nullable ViewPlan findPlan() {
+    return plan;
   }
 
   synchronized View compileView() {

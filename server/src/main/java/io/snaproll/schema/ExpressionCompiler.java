@@ -1,8 +1,5 @@
 package io.snaproll.schema;
 
-import static java.util.Objects.requireNonNullElse;
-
-import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
 import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.BooleanLiteral;
@@ -23,8 +20,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Compiles scalar expressions over one table, for views and CHECKs. It lists the operators that it
- * implements and refuses all others.
+ * Compiles scalar expressions over a {@link Scope}, for views and CHECKs. It lists the operators
+ * that it implements and refuses all others.
  */
 final class ExpressionCompiler {
   /** The operators that have the same meaning, result type and overflows in DuckDB. */
@@ -45,8 +42,7 @@ final class ExpressionCompiler {
               Operator.SUM));
 
   final CharPadding padding;
-  private final String qualifier;
-  private final List<Column> columns;
+  final Scope scope;
   private final ZoneResolver zones;
   private final int ddlVersion;
   private final Set<String> zoneNames = new HashSet<>();
@@ -55,17 +51,10 @@ final class ExpressionCompiler {
   /** The columns resolved so far, in order; a suffix belongs to the node being compiled. */
   private final List<Integer> references = new ArrayList<>();
 
-  /** {@code qualifier} is the table name or alias that may precede a column name. */
-  ExpressionCompiler(
-      String qualifier,
-      List<Column> columns,
-      List<TextType> textTypes,
-      ZoneResolver zones,
-      int ddlVersion) {
-    padding = new CharPadding(columns, textTypes, ddlVersion);
+  ExpressionCompiler(Scope scope, ZoneResolver zones, int ddlVersion) {
+    padding = new CharPadding(scope.columns(), scope.textTypes(), ddlVersion);
     this.ddlVersion = ddlVersion;
-    this.qualifier = qualifier;
-    this.columns = columns;
+    this.scope = scope;
     this.zones = zones;
   }
 
@@ -134,11 +123,8 @@ final class ExpressionCompiler {
 
   private TypedExpression compile(Expression node) {
     return switch (node) {
-      case Name name -> {
-        int columnIndex = resolveColumn(name);
-        references.add(columnIndex);
-        yield TypedExpression.ofColumn(columns.get(columnIndex), columnIndex);
-      }
+      case Name name -> compileColumn(scope.resolveColumn(name));
+      case Expression.Slot(int columnIndex) -> compileColumn(columnIndex);
       case NullLiteral _ -> TypedExpression.NULL;
       case BooleanLiteral(boolean value) ->
           TypedExpression.ofConstant(ColumnType.BOOLEAN, value ? 1 : 0);
@@ -152,16 +138,10 @@ final class ExpressionCompiler {
     };
   }
 
-  int resolveColumn(Name column) {
-    if (column.qualifier() != null && !Ascii.equalsIgnoreCase(column.qualifier(), qualifier)) {
-      throw new SchemaException(
-          "column " + column.getSource() + " does not belong to " + qualifier);
-    }
-    int columnIndex = Column.findIndexInAnyCase(columns, requireNonNullElse(column.name(), "*"));
-    if (columnIndex < 0) {
-      throw new SchemaException("column " + column.getSource() + " does not exist in " + qualifier);
-    }
-    return columnIndex;
+  private TypedExpression compileColumn(int columnIndex) {
+    references.add(columnIndex);
+    return TypedExpression.ofColumn(
+        scope.columns().get(columnIndex), columnIndex, scope.getBucketWidth(columnIndex));
   }
 
   /** {@code source} is called after the operands are compiled, so that it lists their columns. */

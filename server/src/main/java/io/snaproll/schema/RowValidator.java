@@ -1,18 +1,18 @@
 package io.snaproll.schema;
 
 import com.google.common.primitives.Ints;
-import java.util.Arrays;
 
 /**
  * Applies a table's constraints to rows whose values already have the right types. No view
  * overflows on a row that passes, so no committed row can stop the pipeline. One thread owns it.
  */
 public final class RowValidator {
+  private record Scan(View view, Projection projection, Contribution contribution) {}
+
   private final Table table;
   private final Check[] checks;
   private final int[] paddedColumnIndexes;
-  private final View[] views;
-  private final Contribution[] contributions;
+  private final Scan[] scans;
   private final boolean[] keptByDelete;
   private final Register register = new Register();
 
@@ -20,8 +20,13 @@ public final class RowValidator {
     this.table = table;
     checks = table.constraints().checks().toArray(Check[]::new);
     paddedColumnIndexes = Ints.toArray(table.constraints().paddedColumnIndexes());
-    views = schema.viewsOf(table).toArray(View[]::new);
-    contributions = Arrays.stream(views).map(Contribution::new).toArray(Contribution[]::new);
+    scans =
+        schema.viewsOf(table).stream()
+            .flatMap(
+                view ->
+                    view.listScans(table.id()).stream()
+                        .map(scan -> new Scan(view, scan, new Contribution(scan))))
+            .toArray(Scan[]::new);
     keptByDelete = new boolean[table.columns().size()];
     table.keyColumnIndexes().forEach(columnIndex -> keptByDelete[columnIndex] = true);
     keptByDelete[table.versionColumnIndex()] = true;
@@ -88,15 +93,15 @@ public final class RowValidator {
   }
 
   private void validateViews(RowBatch rows, int rowIndex) {
-    for (int i = 0; i < contributions.length; i++) {
+    for (Scan scan : scans) {
       try {
-        if (views[i].evaluate(rows, rowIndex, contributions[i])) {
-          contributions[i].checkTextSize();
+        if (scan.projection().evaluate(rows, rowIndex, scan.contribution())) {
+          scan.contribution().checkTextSize(scan.view());
         }
       } catch (ArithmeticException e) {
-        throw new IllegalArgumentException("view " + views[i] + ": " + e.getMessage(), e);
+        throw new IllegalArgumentException("view " + scan.view() + ": " + e.getMessage(), e);
       } finally {
-        contributions[i].releaseTexts();
+        scan.contribution().releaseTexts();
       }
     }
   }

@@ -1,8 +1,8 @@
 package io.snaproll.schema;
 
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multimaps;
 import java.lang.ref.SoftReference;
 import java.util.HashSet;
 import java.util.List;
@@ -21,7 +21,18 @@ public final class Schema {
   private record CompiledViews(
       List<View> all, List<View> granted, ListMultimap<Integer, View> byTableId) {}
 
+  /** The arrangements of the views that are not dropped, and bounds that include dropped ones. */
+  public record Dataflow(Set<Integer> arrangementIds, int nextArrangementId, int stageCount) {
+    static final Dataflow EMPTY = new Dataflow(Set.of(), 1, 0);
+
+    /** Returns whether the arrangement belonged to a view that is dropped. */
+    public boolean isDropped(int arrangementId) {
+      return arrangementId < nextArrangementId && !arrangementIds.contains(arrangementId);
+    }
+  }
+
   private final int version;
+  private final Dataflow dataflow;
 
   /** The versions share these instances, whose {@link Table#schemaVersion} is 0. */
   private final List<Table> declaredTables;
@@ -42,7 +53,9 @@ public final class Schema {
       Set<DeclaredView> sellerViews,
       List<SourceDeclaration> sources,
       int nextViewId,
+      Dataflow dataflow,
       ZoneResolver zones) {
+    this.dataflow = dataflow;
     this.version = version;
     this.sources = sources;
     this.nextViewId = nextViewId;
@@ -56,6 +69,7 @@ public final class Schema {
   private Schema(Schema other, Set<DeclaredView> sellerViews) {
     version = other.version;
     sources = other.sources;
+    dataflow = other.dataflow;
     declaredTables = other.declaredTables;
     declaredViews = other.declaredViews;
     declaredSellerViews = Set.copyOf(sellerViews);
@@ -73,6 +87,10 @@ public final class Schema {
   /** Returns a bound above the ids of all views, the dropped ones included. */
   public int nextViewId() {
     return nextViewId;
+  }
+
+  public Dataflow dataflow() {
+    return dataflow;
   }
 
   /** Returns the rules of every time zone that this version or an earlier one names. */
@@ -192,12 +210,14 @@ public final class Schema {
 
   private CompiledViews compileViews() {
     List<View> all = declaredViews.stream().map(DeclaredView::compileView).toList();
+    ImmutableListMultimap.Builder<Integer, View> byTableId = ImmutableListMultimap.builder();
+    all.forEach(view -> view.tables().forEach(table -> byTableId.put(table.id(), view)));
     return new CompiledViews(
         all,
         declaredViews.stream()
             .filter(declaredSellerViews::contains)
             .map(DeclaredView::compileView)
             .toList(),
-        Multimaps.index(all, view -> view.table().id()));
+        byTableId.build());
   }
 }

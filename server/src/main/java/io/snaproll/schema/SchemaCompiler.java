@@ -5,6 +5,7 @@ import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
+import io.snaproll.schema.plan.ViewPlan;
 import io.snaproll.schema.syntax.Lexer;
 import io.snaproll.schema.syntax.StatementText;
 import io.snaproll.schema.syntax.SyntaxException;
@@ -13,9 +14,12 @@ import io.snaproll.schema.syntax.TokenReader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +48,23 @@ final class SchemaCompiler {
 
   private final SourceCompiler sources;
   private final ZoneResolver zones;
-  private int nextViewId;
 
-  private SchemaCompiler(Origin origin, @Nullable Schema base, int ddlVersion, ZoneResolver zones) {
+  /** By view id: the stored ones, or those that new DDL has received so far. */
+  private final Map<Integer, ViewPlan> plans;
+
+  private final Schema.Dataflow baseDataflow;
+  private int nextViewId;
+  private int nextArrangementId;
+
+  private SchemaCompiler(
+      Origin origin,
+      @Nullable Schema base,
+      int ddlVersion,
+      ZoneResolver zones,
+      Map<Integer, ViewPlan> plans) {
+    this.plans = plans;
+    baseDataflow = base == null ? Schema.Dataflow.EMPTY : base.dataflow();
+    nextArrangementId = baseDataflow.nextArrangementId();
     this.origin = origin;
     this.ddlVersion = ddlVersion;
     version = base == null ? 0 : base.version() + 1;
@@ -65,11 +83,12 @@ final class SchemaCompiler {
   static SchemaDefinition validateDdl(@Nullable Schema base, String ddl) {
     ZoneResolver zones = new ZoneResolver(base, null);
     SchemaCompiler compiler =
-        new SchemaCompiler(Origin.USER, base, SchemaDefinition.CURRENT_DDL_VERSION, zones);
+        new SchemaCompiler(
+            Origin.USER, base, SchemaDefinition.CURRENT_DDL_VERSION, zones, new TreeMap<>());
     Schema schema = CompilerThread.runCompiler(() -> compiler.compileScript(ddl));
     DdlLimits.checkTableSizes(
         base == null ? List.of() : base.declaredTables(), schema.declaredTables());
-    return zones.createDefinition(ddl);
+    return zones.createDefinition(ddl, compiler.plans);
   }
 
   static Schema compile(@Nullable Schema base, SchemaDefinition definition) {
@@ -80,7 +99,8 @@ final class SchemaCompiler {
               .formatted(ddlVersion, SchemaDefinition.CURRENT_DDL_VERSION));
     }
     SchemaCompiler compiler =
-        new SchemaCompiler(Origin.LAKE, base, ddlVersion, new ZoneResolver(base, definition));
+        new SchemaCompiler(
+            Origin.LAKE, base, ddlVersion, new ZoneResolver(base, definition), definition.plans());
     return CompilerThread.runCompiler(() -> compiler.compileScript(definition.ddl()));
   }
 
@@ -110,7 +130,34 @@ final class SchemaCompiler {
       throw new SchemaException("the schema change has no statement");
     }
     return new Schema(
-        version, tables, views, sellerViews, sources.listSources(), nextViewId, zones);
+        version,
+        tables,
+        views,
+        sellerViews,
+        sources.listSources(),
+        nextViewId,
+        describeDataflow(),
+        zones);
+  }
+
+  private Schema.Dataflow describeDataflow() {
+    int stageCount = baseDataflow.stageCount();
+    int nextId = baseDataflow.nextArrangementId();
+    for (ViewPlan plan : plans.values()) {
+      if (plan.version() > ViewPlan.CURRENT_VERSION) {
+        throw new SchemaException(
+            "a plan has version=%d, above this release's %d; use a newer release"
+                .formatted(plan.version(), ViewPlan.CURRENT_VERSION));
+      }
+      stageCount = Math.max(stageCount, plan.source().computeStage());
+      nextId = plan.source().streamArrangementIds().map(id -> id + 1).reduce(nextId, Math::max);
+    }
+    Set<Integer> arrangementIds =
+        views.stream()
+            .flatMap(view -> Stream.ofNullable(view.findPlan()))
+            .flatMap(plan -> plan.source().streamArrangementIds())
+            .collect(Collectors.toUnmodifiableSet());
+    return new Schema.Dataflow(arrangementIds, nextId, stageCount);
   }
 
   private static SchemaException addLineNumber(StatementText statement, SchemaException error) {
@@ -147,7 +194,7 @@ final class SchemaCompiler {
     if (version > 0 && tokens.acceptAll("drop", "materialized", "view")) {
       views.remove(getView(reader.readName()));
     } else if (tokens.accept("grant")) {
-      sellerViews.addAll(parseGrantedViews(reader, "GRANT", "to"));
+      parseGrantedViews(reader, "GRANT", "to").forEach(this::grantView);
     } else if (tokens.accept("revoke")) {
       parseGrantedViews(reader, "REVOKE", "from").forEach(sellerViews::remove);
     } else {
@@ -203,25 +250,55 @@ final class SchemaCompiler {
     // The text takes less memory than its tokens until the view is needed.
     String sql = statement.toString();
     List<Table> visibleTables = listNamedTables(sql);
-    Supplier<View> compiler =
+    Supplier<ViewCompiler> declaration =
         () ->
-            compileInGrammar(
-                Lexer.split(sql).getFirst(),
-                reader -> {
-                  acceptCreateView(reader.tokens);
-                  return ViewCompiler.compile(
-                      viewId, reader.readName(), reader, visibleTables, zones, ddlVersion);
-                });
+            parseView(
+                sql,
+                reader ->
+                    new ViewCompiler(
+                        ViewStatement.parse(reader, visibleTables), zones, ddlVersion));
+    ViewCompiler validated = origin == Origin.USER ? declaration.get() : null;
+    if (validated != null && validated.hasJoin()) {
+      plans.put(viewId, validated.createPlan(() -> nextArrangementId++));
+    }
+    ViewPlan plan = plans.get(viewId);
+    Supplier<View> compiler =
+        plan == null
+            ? () -> declaration.get().createView(viewId, name)
+            : () ->
+                new PlanBinder(visibleTables, zones, ddlVersion)
+                    .bindView(
+                        viewId,
+                        name,
+                        plan,
+                        parseView(sql, ViewStatement.Header::parse).sql(),
+                        Suppliers.memoize(
+                            () ->
+                                CompilerThread.runCompiler(
+                                    () -> declaration.get().createFormula())));
     DeclaredView view =
         new DeclaredView(
             name,
-            origin == Origin.USER
-                ? Suppliers.ofInstance(compiler.get())
-                : () -> CompilerThread.runCompiler(compiler));
+            plan,
+            validated == null
+                ? () -> CompilerThread.runCompiler(compiler)
+                : Suppliers.ofInstance(
+                    plan == null ? validated.createView(viewId, name) : compiler.get()));
     views.add(view);
     if (isFromRelease1()) {
       sellerViews.add(view);
     }
+  }
+
+  /** {@code parser} starts behind the view's name. */
+  private <T> T parseView(String sql, Function<DdlReader, T> parser) {
+    return compileInGrammar(
+        Lexer.split(sql).getFirst(),
+        reader -> {
+          acceptCreateView(reader.tokens);
+          var _ = reader.readName();
+          return parser.apply(reader);
+        });
   }
 
   /** Returns the tables that {@code sql} may read, so that a view retains no list of all. */
@@ -229,6 +306,18 @@ final class SchemaCompiler {
     Set<String> words =
         ImmutableSortedSet.copyOf(String.CASE_INSENSITIVE_ORDER, WORD_SPLITTER.split(sql));
     return tables.stream().filter(table -> words.contains(table.name())).toList();
+  }
+
+  private void grantView(DeclaredView view) {
+    ViewPlan plan = view.findPlan();
+    if (plan != null && plan.isolatingDimensions().isEmpty()) {
+      throw new SchemaException(
+          ("view %s cannot be granted to sellers, because a row of one of its tables can reach the"
+                  + " groups of several. Each table must be joined on the seller's dimension, or on"
+                  + " the primary key of a table that is")
+              .formatted(view));
+    }
+    sellerViews.add(view);
   }
 
   /** Refuses any privilege but SELECT, any role but seller, and any option. */

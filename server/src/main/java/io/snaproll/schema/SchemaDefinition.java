@@ -1,6 +1,7 @@
 package io.snaproll.schema;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.snaproll.schema.plan.ViewPlan;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  *     trailing spaces beside a CHAR(n), refuses an ambiguous zone in a column, limits the text of a
  *     group, and may replace the rules that no view uses.
  * @param zoneDatabase an encoded {@link ZoneDatabase}, if {@code ddl} is the first to need one
+ * @param plans by view id, for each view of {@code ddl} that has a join. From feature level 4.
  */
 public record SchemaDefinition(
     String ddl,
     Map<String, ZoneDefinition> zones,
     Integer ddlVersion,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zoneDatabase) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zoneDatabase,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, ViewPlan> plans) {
   static final int IMPLICIT_GRANT_DDL_VERSION = 1;
   static final int EXPLICIT_GRANT_DDL_VERSION = 2;
   static final int POSTGRES_TEXT_DDL_VERSION = 3;
@@ -29,11 +32,12 @@ public record SchemaDefinition(
 
   public SchemaDefinition {
     ddlVersion = Objects.requireNonNullElse(ddlVersion, IMPLICIT_GRANT_DDL_VERSION);
+    plans = Objects.requireNonNullElse(plans, Map.of());
   }
 
   /** The log derives such definitions from its entries, so their version never changes. */
   public SchemaDefinition(String ddl, Map<String, ZoneDefinition> zones) {
-    this(ddl, zones, EXPLICIT_GRANT_DDL_VERSION, null);
+    this(ddl, zones, EXPLICIT_GRANT_DDL_VERSION, null, Map.of());
   }
 
   /**

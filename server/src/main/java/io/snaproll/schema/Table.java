@@ -45,6 +45,19 @@ public final class Table {
     this.constraints = constraints;
   }
 
+  /** Returns the shape of a {@link RowBatch} of joined rows, which have no key and no version. */
+  static Table describeRows(Scope scope) {
+    return new Table(
+        -1,
+        "join",
+        0,
+        scope.columns(),
+        scope.columns().size(),
+        List.of(),
+        -1,
+        new Constraints(List.of(), scope.textTypes()));
+  }
+
   /** Returns the index in {@link Schema#tables()}. */
   public int id() {
     return id;

@@ -57,7 +57,14 @@ public record TableDescription(String name, List<Field> columns, String versionC
             Column.findIndex(tableColumns, versionColumn),
             new Table.Constraints(List.of(), Collections.nCopies(columns.size(), TextType.TEXT)));
     return new Schema(
-        0, List.of(table), List.of(), Set.of(), List.of(), 0, new ZoneResolver(null, null));
+        0,
+        List.of(table),
+        List.of(),
+        Set.of(),
+        List.of(),
+        0,
+        Schema.Dataflow.EMPTY,
+        new ZoneResolver(null, null));
   }
 
   /** Matches {@code columnName} in any case, to a column or to {@code _deleted}. */

@@ -27,7 +27,7 @@ record TypedExpression(
     this(formula, nullable, 1, null, evaluator);
   }
 
-  static TypedExpression ofColumn(Column column, int columnIndex) {
+  static TypedExpression ofColumn(Column column, int columnIndex, long bucketWidth) {
     Evaluator evaluator =
         column.type().isVarchar()
             ? (rows, rowIndex, result) -> {
@@ -38,7 +38,11 @@ record TypedExpression(
                 result.set(rows.getLong(columnIndex, rowIndex))
                     && !rows.isNull(columnIndex, rowIndex);
     return new TypedExpression(
-        new Formula.ColumnValue(column.type(), column.name()), column.nullable(), evaluator);
+        new Formula.ColumnValue(column.type(), column.name()),
+        column.nullable(),
+        bucketWidth,
+        null,
+        evaluator);
   }
 
   static TypedExpression ofConstant(ColumnType type, long value) {

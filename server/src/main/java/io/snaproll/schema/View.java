@@ -2,15 +2,16 @@ package io.snaproll.schema;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
- * A materialized view: a filter, a grouping and sums over one table. Each row adds one {@link
- * Contribution} to one group, and that contribution depends on the row alone, so a retraction
- * reaches the group that the addition reached. Immutable and thread-safe.
+ * A materialized view: a filter, a grouping and sums over one table or a join of several. The key
+ * buckets apply its {@link #scans} to the rows of tables, and the operator buckets its {@link
+ * #joins}. Immutable and thread-safe.
  */
 public final class View {
   /**
-   * The session settings under which DuckDB evaluates a view exactly as {@link #evaluate} does. Its
+   * The session settings under which DuckDB evaluates a view exactly as its projections do. Its
    * expression rewriter turns {@code 2 * x * 3} into {@code 6 * x}, and such a reordering can
    * overflow on a row for which the written expression does not.
    */
@@ -20,19 +21,15 @@ public final class View {
   /** The zones that a view names, and whether it takes one from a column. */
   public record ZoneUsage(Set<String> names, boolean hasColumn) {}
 
-  /** The compiled SELECT. {@code accumulators} omits accumulator 0, the row count. */
+  /** The compiled SELECT. */
   record Query(
       String sql,
-      ViewFormula formula,
-      Table table,
-      Set<Integer> readColumnIndexes,
+      Supplier<ViewFormula> formula,
       ZoneUsage zoneUsage,
-      Evaluator filter,
-      List<Column> dimensions,
-      List<TypedExpression> dimensionExpressions,
-      List<TextType> dimensionTextTypes,
-      List<Measure> measures,
-      List<Evaluator> accumulators) {}
+      List<Projection> scans,
+      List<Join> joins,
+      Aggregation aggregation,
+      List<String> isolatingDimensions) {}
 
   private final int id;
   private final String name;
@@ -41,8 +38,7 @@ public final class View {
   private final int unitDimensionIndex;
   private final int timeDimensionIndex;
   private final boolean hasGroupLimit;
-  private final Evaluator[] dimensionEvaluators;
-  private final Evaluator[] accumulatorEvaluators;
+  private final Projection output;
 
   View(
       int id,
@@ -57,12 +53,8 @@ public final class View {
     this.hasGroupLimit = hasGroupLimit;
     this.shardDimensionIndex = shardDimensionIndex;
     this.unitDimensionIndex = unitDimensionIndex;
-    this.timeDimensionIndex = findTimeDimension(query.dimensions(), shardDimensionIndex);
-    this.dimensionEvaluators =
-        query.dimensionExpressions().stream()
-            .map(TypedExpression::evaluator)
-            .toArray(Evaluator[]::new);
-    this.accumulatorEvaluators = query.accumulators().toArray(Evaluator[]::new);
+    output = query.aggregation().projection();
+    timeDimensionIndex = findTimeDimension(output.columns(), shardDimensionIndex);
   }
 
   private static int findTimeDimension(List<Column> dimensions, int shardDimensionIndex) {
@@ -89,7 +81,7 @@ public final class View {
   }
 
   public TextType getTextType(int dimensionIndex) {
-    return query.dimensionTextTypes().get(dimensionIndex);
+    return query.aggregation().textTypes().get(dimensionIndex);
   }
 
   /** Returns false if the view may have rows that precede {@link Contribution#checkTextSize}. */
@@ -101,28 +93,46 @@ public final class View {
     return query.zoneUsage();
   }
 
-  /** Returns the table as it was when the view was created. */
-  public Table table() {
-    return query.table();
+  /** Returns one projection for each table of FROM. */
+  public List<Projection> scans() {
+    return query.scans();
+  }
+
+  public List<Projection> listScans(int tableId) {
+    return query.scans().stream().filter(scan -> scan.input().id() == tableId).toList();
+  }
+
+  public List<Join> joins() {
+    return query.joins();
+  }
+
+  /** Returns the distinct tables that the view reads, as they were when it was created. */
+  public List<Table> tables() {
+    return query.scans().stream().map(Projection::input).distinct().toList();
+  }
+
+  /** Returns whether no two values of the dimension share a row of any table. */
+  public boolean isIsolatedBy(String dimensionName) {
+    return query.isolatingDimensions().contains(dimensionName);
   }
 
   /** Returns the grouping columns in SELECT order; there is at least one. */
   public List<Column> dimensions() {
-    return query.dimensions();
+    return output.columns();
   }
 
-  /** Returns whether the filter, a dimension or a measure reads that column of the table. */
-  public boolean readsColumn(int columnIndex) {
-    return query.readColumnIndexes().contains(columnIndex);
+  /** Returns whether a condition, a dimension or a measure reads that column of a table. */
+  public boolean readsColumn(int tableId, int columnIndex) {
+    return listScans(tableId).stream().anyMatch(scan -> scan.readsColumn(columnIndex));
   }
 
   public List<Measure> measures() {
-    return query.measures();
+    return query.aggregation().measures();
   }
 
   /** Returns the number of sums kept for a group, including accumulator 0, the row count. */
   public int accumulatorCount() {
-    return accumulatorEvaluators.length + 1;
+    return output.accumulatorCount();
   }
 
   public int shardDimensionIndex() {
@@ -144,14 +154,12 @@ public final class View {
    * that dimension's unit. Values need not be multiples of it.
    */
   public long timeBucketWidth() {
-    return timeDimensionIndex < 0
-        ? 1
-        : query.dimensionExpressions().get(timeDimensionIndex).bucketWidth();
+    return timeDimensionIndex < 0 ? 1 : query.aggregation().bucketWidths().get(timeDimensionIndex);
   }
 
   /** Returns the index of the dimension, or -1. */
   public int findDimensionIndex(String dimensionName) {
-    return Column.findIndex(query.dimensions(), dimensionName);
+    return Column.findIndex(dimensions(), dimensionName);
   }
 
   /**
@@ -162,32 +170,14 @@ public final class View {
     return query.sql();
   }
 
+  /** Returns the meaning of {@link #selectSql}, which owes nothing to a plan. */
   public ViewFormula formula() {
-    return query.formula();
+    return query.formula().get();
   }
 
-  /**
-   * Computes the contribution of a row that is not deleted. Only a change of case, a zone from a
-   * column and a quotient of over 64 bits allocate.
-   *
-   * @return false if the WHERE clause drops the row, in which case {@code result} is unspecified
-   * @throws ArithmeticException on overflow; ingestion refuses such rows
-   */
-  public boolean evaluate(RowBatch rows, int rowIndex, Contribution result) {
-    Register register = result.register;
-    if (!query.filter().evaluate(rows, rowIndex, register) || register.number == 0) {
-      return false;
-    }
-    for (int i = 0; i < dimensionEvaluators.length; i++) {
-      result.setDimension(i, dimensionEvaluators[i].evaluate(rows, rowIndex, register));
-    }
-    long[] accumulators = result.accumulators();
-    accumulators[0] = 1;
-    for (int i = 0; i < accumulatorEvaluators.length; i++) {
-      accumulators[i + 1] =
-          accumulatorEvaluators[i].evaluate(rows, rowIndex, register) ? register.number : 0;
-    }
-    return true;
+  /** Returns the projection that gives the groups, from a table's rows or the last join's. */
+  public Projection output() {
+    return output;
   }
 
   @Override

@@ -1,104 +1,101 @@
 package io.snaproll.schema;
 
-import static java.util.Objects.requireNonNullElse;
-
+import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
+import io.snaproll.schema.ViewStatement.Output;
+import io.snaproll.schema.plan.ViewPlan;
 import io.snaproll.schema.syntax.Expression;
-import io.snaproll.schema.syntax.Expression.BooleanLiteral;
-import io.snaproll.schema.syntax.Expression.Call;
 import io.snaproll.schema.syntax.Expression.Name;
 import io.snaproll.schema.syntax.Expression.NumberLiteral;
-import io.snaproll.schema.syntax.Expression.Slot;
-import io.snaproll.schema.syntax.Operator;
 import io.snaproll.schema.syntax.TokenReader;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntSupplier;
 
-/** Parses and compiles one CREATE MATERIALIZED VIEW statement. */
+/**
+ * Validates a view's statement and compiles it as declared, over the columns of all its tables. For
+ * one table that is the view itself. For several it is the meaning that a recompute checks, and the
+ * input of the planner. One thread uses it.
+ */
 final class ViewCompiler {
   /** A dimension is filtered by a query parameter of its own name, so these names are taken. */
   private static final Set<String> QUERY_PARAMETERS =
       TokenReader.splitWords(
           "format group_by limit max_staleness_ms min_snapshot order_by snapshot tag");
 
-  private static final String SHARD_OPTION = "shard_column";
-  private static final String UNIT_OPTION = "unit_column";
-  private static final Expression TRUE = new BooleanLiteral(true);
-
-  private record Output(Expression expression, @Nullable String alias) {}
-
-  private final List<Output> outputs;
-  private final Table table;
+  private final ViewStatement statement;
+  private final int ddlVersion;
   private final ExpressionCompiler compiler;
-  private final List<Column> dimensions = new ArrayList<>();
-  private final List<Expression> dimensionNodes = new ArrayList<>();
-  private final List<TypedExpression> dimensionExpressions = new ArrayList<>();
-  private final List<Measure> measures = new ArrayList<>();
-  private final List<ViewFormula.Aggregate> aggregates = new ArrayList<>();
-  private final List<Evaluator> accumulators = new ArrayList<>();
+  private final AggregationCompiler outputs;
+  private final Aggregation aggregation;
+  private final List<Column> dimensions;
+  private final int shardDimensionIndex;
+  private final int unitDimensionIndex;
 
-  private ViewCompiler(List<Output> outputs, Table table, ExpressionCompiler compiler) {
-    this.outputs = outputs;
-    this.table = table;
-    this.compiler = compiler;
+  ViewCompiler(ViewStatement statement, ZoneResolver zones, int ddlVersion) {
+    this.statement = statement;
+    this.ddlVersion = ddlVersion;
+    compiler = new ExpressionCompiler(statement.scope(), zones, ddlVersion);
+    outputs = new AggregationCompiler(compiler);
+    Table input =
+        hasJoin() ? Table.describeRows(statement.scope()) : statement.tables().getFirst().table();
+    aggregation = outputs.compileAggregation(input, statement.filter(), statement.outputs());
+    dimensions = aggregation.projection().columns();
+    validateOutputs();
+    validateGroups();
+    shardDimensionIndex = Math.max(0, resolveOption(ViewStatement.SHARD_OPTION));
+    unitDimensionIndex = resolveOption(ViewStatement.UNIT_OPTION);
   }
 
-  /** Compiles what follows the view's name. */
-  static View compile(
-      int id,
-      String name,
-      DdlReader reader,
-      List<Table> tables,
-      ZoneResolver zones,
-      int ddlVersion) {
-    TokenReader tokens = reader.tokens;
-    Supplier<Expression> parser = reader.expressions::parseExpression;
-    Map<String, String> options = reader.readOptions(SHARD_OPTION, UNIT_OPTION);
-    tokens.expect("as");
-    String sql = tokens.getRemainingSql();
-    tokens.expect("select");
-    List<Output> outputs =
-        tokens.readList(() -> new Output(parser.get(), reader.readAlias(",", "from")));
-    tokens.expect("from");
-    if (tokens.peek().is("(") || tokens.peek(1).is("(")) {
-      throw new SchemaException("FROM must name a table; a subquery or function is not supported");
-    }
-    Table table = resolveTable(tables, reader.readName());
-    String qualifier = requireNonNullElse(reader.readAlias("where", "group"), table.name());
-    Expression filter = tokens.accept("where") ? parser.get() : TRUE;
-    List<Expression> groups = tokens.acceptAll("group", "by") ? tokens.readList(parser) : List.of();
-    tokens.expectEnd();
-    ExpressionCompiler compiler =
-        new ExpressionCompiler(
-            qualifier, table.columns(), table.constraints().textTypes(), zones, ddlVersion);
-    View.Query query = new ViewCompiler(outputs, table, compiler).compileQuery(sql, filter, groups);
+  boolean hasJoin() {
+    return statement.tables().size() > 1;
+  }
+
+  /** Only for a view of one table. */
+  View createView(int id, String name) {
+    View.Query query =
+        new View.Query(
+            statement.header().sql(),
+            Suppliers.ofInstance(createFormula()),
+            compiler.getZoneUsage(),
+            List.of(aggregation.projection()),
+            List.of(),
+            aggregation,
+            dimensions.stream().map(Column::name).toList());
     return new View(
         id,
         name,
         query,
-        Math.max(0, resolveOption(options, SHARD_OPTION, query.dimensions())),
-        resolveOption(options, UNIT_OPTION, query.dimensions()),
+        shardDimensionIndex,
+        unitDimensionIndex,
         ddlVersion >= SchemaDefinition.GROUP_LIMIT_DDL_VERSION);
   }
 
-  private static Table resolveTable(List<Table> tables, String name) {
-    return tables.stream()
-        .filter(table -> table.name().equalsIgnoreCase(name))
-        .findFirst()
-        .orElseThrow(
-            () -> new SchemaException("table " + name + " is not defined before the view"));
+  /** Only for a view that {@link #hasJoin}. */
+  ViewPlan createPlan(IntSupplier arrangementIds) {
+    return JoinPlanner.planView(
+        statement,
+        outputs.outputNames,
+        shardDimensionIndex,
+        unitDimensionIndex,
+        compiler,
+        arrangementIds);
+  }
+
+  ViewFormula createFormula() {
+    boolean isPortable =
+        !compiler.padding.hasTrimmedText()
+            && ExpressionCompiler.isPortable(statement.filter())
+            && statement.outputs().stream()
+                .map(Output::expression)
+                .allMatch(ExpressionCompiler::isPortable);
+    return outputs.createFormula(statement.tables(), isPortable);
   }
 
   /** Returns the dimension that an option names, or -1 if it is absent. */
-  private static int resolveOption(
-      Map<String, String> options, String name, List<Column> dimensions) {
-    String value = options.get(name);
+  private int resolveOption(String name) {
+    String value = statement.header().options().get(name);
     int index = value == null ? -1 : Column.findIndexInAnyCase(dimensions, value);
     if (value != null && index < 0) {
       throw new SchemaException(
@@ -107,108 +104,27 @@ final class ViewCompiler {
     return index;
   }
 
-  private View.Query compileQuery(String sql, Expression filterNode, List<Expression> groups) {
-    TypedExpression filter = compiler.compileCondition(filterNode);
-    for (Output output : outputs) {
-      Expression node = output.expression();
-      boolean isFiltered = node.isCallOf(Operator.FILTER);
-      Expression aggregate = isFiltered ? ((Call) node).getOperand(0) : node;
-      if (aggregate.isCallOf(Operator.SUM) || aggregate.isCallOf(Operator.COUNT)) {
-        addMeasure(output, (Call) aggregate, isFiltered ? ((Call) node).getOperand(1) : null);
-      } else {
-        addDimension(output);
+  private void validateOutputs() {
+    for (Column dimension : dimensions) {
+      if (QUERY_PARAMETERS.contains(dimension.name())) {
+        throw new SchemaException(
+            "dimension %s has the name of a query parameter; rename it with AS"
+                .formatted(dimension.name()));
       }
     }
-    if (dimensions.isEmpty() || measures.isEmpty()) {
+    if (dimensions.isEmpty() || aggregation.measures().isEmpty()) {
       throw new SchemaException("a view needs at least one GROUP BY column and one SUM or COUNT");
     }
-    DdlReader.requireDistinct(
-        Stream.concat(dimensions.stream().map(Column::name), measures.stream().map(Measure::name)));
-    validateGroups(groups);
-    boolean isPortable =
-        !compiler.padding.hasTrimmedText()
-            && ExpressionCompiler.isPortable(filterNode)
-            && outputs.stream().map(Output::expression).allMatch(ExpressionCompiler::isPortable);
-    return new View.Query(
-        sql,
-        new ViewFormula(
-            filter.formula(),
-            TypedExpression.listFormulas(dimensionExpressions),
-            List.copyOf(aggregates),
-            isPortable),
-        table,
-        compiler.listReadColumns(),
-        compiler.getZoneUsage(),
-        filter.evaluator(),
-        List.copyOf(dimensions),
-        List.copyOf(dimensionExpressions),
-        dimensionExpressions.stream()
-            .map(dimension -> compiler.padding.findType(dimension.formula()))
-            .toList(),
-        List.copyOf(measures),
-        List.copyOf(accumulators));
-  }
-
-  private void addDimension(Output output) {
-    TypedExpression expression = compiler.compileValue(output.expression());
-    String name = resolveOutputName(output);
-    if (QUERY_PARAMETERS.contains(name)) {
-      throw new SchemaException(
-          "dimension " + name + " has the name of a query parameter; rename it with AS");
-    }
-    dimensions.add(new Column(name, expression.type(), expression.nullable()));
-    dimensionNodes.add(output.expression());
-    dimensionExpressions.add(expression);
-  }
-
-  private void addMeasure(Output output, Call call, @Nullable Expression condition) {
-    String name = resolveOutputName(output);
-    boolean isCount = call.operator() == Operator.COUNT;
-    Expression node = call.operands().isEmpty() ? TRUE : call.getOperand(0);
-    TypedExpression argument = isCount ? compiler.compileValue(node) : compiler.compileNumber(node);
-    if (condition != null) {
-      List<Expression> operands = List.of(condition, node, new Expression.NullLiteral());
-      argument =
-          compiler.compileValue(new Call(Operator.CASE, operands, output.expression().getSource()));
-    }
-    aggregates.add(new ViewFormula.Aggregate(isCount, argument.formula()));
-    if (isCount) {
-      boolean countsAll = call.operands().isEmpty() && condition == null;
-      int countIndex = countsAll ? 0 : addAccumulator(Logic.isNotNull(argument));
-      measures.add(new Measure(name, ColumnType.BIGINT, countIndex, -1));
-      return;
-    }
-    ColumnType type =
-        argument.type().isInteger()
-            ? ColumnType.BIGINT
-            : ColumnType.decimal(TypeRules.MAX_PRECISION, argument.type().scale());
-    int sumIndex = addAccumulator(argument);
-    int nonNullCountIndex = argument.nullable() ? addAccumulator(Logic.isNotNull(argument)) : -1;
-    measures.add(new Measure(name, type, sumIndex, nonNullCountIndex));
-  }
-
-  /** Returns the new accumulator's index; index 0 is the implicit row count. */
-  private int addAccumulator(TypedExpression addend) {
-    accumulators.add(addend.evaluator());
-    return accumulators.size();
-  }
-
-  private String resolveOutputName(Output output) {
-    if (output.alias() != null) {
-      return output.alias();
-    }
-    if (output.expression() instanceof Name column) {
-      return table.columns().get(compiler.resolveColumn(column)).name();
-    }
-    throw new SchemaException(output.expression().getSource() + " needs a name; add AS name");
+    DdlReader.requireDistinct(outputs.outputNames.stream());
   }
 
   /** Requires that GROUP BY lists exactly the dimensions. */
-  private void validateGroups(List<Expression> groups) {
-    List<Expression> dimensionKeys = dimensionNodes.stream().map(this::toGroupKey).toList();
+  private void validateGroups() {
+    List<Expression> dimensionKeys =
+        outputs.dimensionNodes.stream().map(statement::resolveColumns).toList();
     Set<Expression> groupKeys = new HashSet<>();
-    for (Expression group : groups) {
-      Expression key = toGroupKey(resolveGroup(group));
+    for (Expression group : statement.groups()) {
+      Expression key = statement.resolveColumns(resolveGroup(group));
       if (!dimensionKeys.contains(key)) {
         throw new SchemaException(
             "GROUP BY " + group.getSource() + " is not a dimension in the SELECT list");
@@ -227,22 +143,17 @@ final class ViewCompiler {
   private Expression resolveGroup(Expression group) {
     if (group instanceof NumberLiteral(String text) && !text.contains(".")) {
       Integer ordinal = Ints.tryParse(text);
-      if (ordinal == null || ordinal < 1 || ordinal > outputs.size()) {
+      if (ordinal == null || ordinal < 1 || ordinal > statement.outputs().size()) {
         throw new SchemaException("GROUP BY " + text + " is outside the SELECT list");
       }
-      return outputs.get(ordinal - 1).expression();
+      return statement.outputs().get(ordinal - 1).expression();
     }
     if (group instanceof Name(String qualifier, String name) && qualifier == null && name != null) {
       int dimensionIndex = Column.findIndexInAnyCase(dimensions, name);
-      if (dimensionIndex >= 0 && Column.findIndexInAnyCase(table.columns(), name) < 0) {
-        return dimensionNodes.get(dimensionIndex);
+      if (dimensionIndex >= 0 && !statement.scope().hasColumn(name)) {
+        return outputs.dimensionNodes.get(dimensionIndex);
       }
     }
     return group;
-  }
-
-  private Expression toGroupKey(Expression expression) {
-    return expression.replace(
-        node -> node instanceof Name column ? new Slot(compiler.resolveColumn(column)) : null);
   }
 }

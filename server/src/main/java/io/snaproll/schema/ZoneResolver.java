@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import io.snaproll.schema.plan.ViewPlan;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -106,7 +107,7 @@ final class ZoneResolver {
   }
 
   /** Returns the stored form of {@code ddl}, which has been compiled with this resolver. */
-  SchemaDefinition createDefinition(String ddl) {
+  SchemaDefinition createDefinition(String ddl, Map<Integer, ViewPlan> plans) {
     return new SchemaDefinition(
         ddl,
         new TreeMap<>(
@@ -117,6 +118,7 @@ final class ZoneResolver {
             .map(ZoneDatabase::getEncoded)
             .filter(
                 encoded -> !baseDatabase.map(ZoneDatabase::getEncoded).equals(Optional.of(encoded)))
-            .orElse(null));
+            .orElse(null),
+        plans);
   }
 }

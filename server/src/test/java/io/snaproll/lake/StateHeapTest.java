@@ -194,10 +194,11 @@ class StateHeapTest {
       }
 
       View view = log.lake.schema().views().getLast();
-      RowBatch rows = new RowBatch(view.table());
+      RowBatch rows = new RowBatch(view.tables().getFirst());
       for (long id : new long[] {-1, 0, 37_999, 38_000, 5_000_000_000L}) {
         rows.setLong(0, rows.addRow(), id);
-        assertThat(view.evaluate(rows, rows.rowCount() - 1, new Contribution(view)))
+        assertThat(
+                view.output().evaluate(rows, rows.rowCount() - 1, new Contribution(view.output())))
             .isEqualTo(id != -1 && id != 38_000);
       }
     }

@@ -3,11 +3,13 @@ package io.snaproll.merge;
 import static io.snaproll.merge.MergeFixture.ALL_SHARD_IDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.snaproll.lake.Member;
 import io.snaproll.merge.MergeFixture.Subscriber;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,7 +27,14 @@ final class ChangeSourcesTest {
 
     assertThat(List.of("client", "server1", "server2", "server3"))
         .map(nodeId -> new ChangeSources(fixture.cluster.nodes.get(nodeId).cluster))
-        .flatMap(sources -> sources.choose(nextSnapshotIds).keySet())
+        .flatMap(
+            sources ->
+                sources
+                    .choose(
+                        Maps.toMap(
+                            IntStream.range(0, nextSnapshotIds.length).iterator(),
+                            id -> nextSnapshotIds[id]))
+                    .keySet())
         .map(Member::nodeId)
         .containsExactly("a", "b", "a", "b");
   }

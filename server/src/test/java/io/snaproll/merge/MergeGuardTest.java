@@ -188,6 +188,7 @@ final class MergeGuardTest {
         fixture.client.cluster,
         1,
         ALL_SHARD_IDS,
+        ChangeFeed.LAST_STAGE,
         () -> null,
         Runnable::run,
         Runnable::run,

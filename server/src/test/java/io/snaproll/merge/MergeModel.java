@@ -146,9 +146,9 @@ final class MergeModel {
     for (RowBatch batch :
         toBatches(winners.values().stream().filter(row -> !row.deleted()).toList())) {
       for (View view : schema.viewsOf(batch.table())) {
-        Contribution contribution = new Contribution(view);
+        Contribution contribution = new Contribution(view.output());
         for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
-          if (view.evaluate(batch, rowIndex, contribution)) {
+          if (view.output().evaluate(batch, rowIndex, contribution)) {
             writer.append(view, contribution, false);
           }
         }

@@ -58,6 +58,7 @@ class ReplicaComparisonTest {
                 subscriber,
                 1,
                 MergeFixture.ALL_SHARD_IDS,
+                ChangeFeed.LAST_STAGE,
                 () -> null,
                 Runnable::run,
                 Runnable::run,

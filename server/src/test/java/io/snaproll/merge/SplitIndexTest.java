@@ -36,7 +36,7 @@ final class SplitIndexTest {
     this.directory = directory;
     fixture.propose(new Command.StartSplit(NEW_BUCKET_ID));
     fixture.propose(new Command.FinishSplit(NEW_BUCKET_ID));
-    splitSnapshotId = fixture.lake.getBucketLayout().getSplitSnapshotId(NEW_BUCKET_ID);
+    splitSnapshotId = fixture.lake.getBucketLayout().getStartSnapshotId(NEW_BUCKET_ID);
     factory = new FileKeyIndexFactory(directory, fixture.lake);
     rows.keySet().removeIf(key -> !isOwner(0, splitSnapshotId, key));
     rows.put("\0metadata", "shared");
@@ -81,7 +81,7 @@ final class SplitIndexTest {
       fixture.propose(new Command.StartSplit(bucketId));
       fixture.propose(new Command.FinishSplit(bucketId));
     }
-    long secondSplitId = fixture.lake.getBucketLayout().getSplitSnapshotId(secondChildId);
+    long secondSplitId = fixture.lake.getBucketLayout().getStartSnapshotId(secondChildId);
     assertThat(rows.keySet()).anyMatch(key -> isOwner(secondChildId, secondSplitId + 1, key));
 
     KeyIndex index = factory.open(0);

@@ -75,7 +75,11 @@ final class TestCluster {
     Node node = new Node(nodeId, Member.Role.MERGE, faultyLake);
     node.merge =
         new MergeService(
-            node.cluster, new MemoryKeyIndexFactory(disk, faultyLake), 3_000, maxBucketBytes);
+            node.cluster,
+            node.feed,
+            new MemoryKeyIndexFactory(disk, faultyLake),
+            3_000,
+            maxBucketBytes);
     node.merge.start();
     node.cluster.start();
     return node;

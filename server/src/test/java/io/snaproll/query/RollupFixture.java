@@ -142,8 +142,8 @@ public final class RollupFixture {
         case null, default -> batch.setNull(i + 2, row);
       }
     }
-    Contribution contribution = new Contribution(view);
-    return view.evaluate(batch, row, contribution) ? contribution : null;
+    Contribution contribution = new Contribution(view.output());
+    return view.output().evaluate(batch, row, contribution) ? contribution : null;
   }
 
   public static String formatJson(QueryResult result) {

@@ -82,7 +82,7 @@ class GrantTest {
 
   @Test
   void refusesALaterDdlVersion() {
-    assertThatThrownBy(new SchemaDefinition(DDL, Map.of(), 99, null)::compile)
+    assertThatThrownBy(new SchemaDefinition(DDL, Map.of(), 99, null, Map.of())::compile)
         .hasMessageContaining("ddl_version=99");
   }
 

@@ -55,8 +55,8 @@ class Release1StatementsTest {
   }
 
   private static Schema compileStored(String initialDdl, String changeDdl) {
-    return new SchemaDefinition(changeDdl, Map.of(), 1, null)
-        .compileChange(new SchemaDefinition(initialDdl, Map.of(), 1, null).compile());
+    return new SchemaDefinition(changeDdl, Map.of(), 1, null, Map.of())
+        .compileChange(new SchemaDefinition(initialDdl, Map.of(), 1, null, Map.of()).compile());
   }
 
   private static String describeSchema(Schema schema) {

@@ -103,10 +103,10 @@ class SchemaDefinitionTest {
     ZoneDefinition stored = new ZoneDefinition(7, List.of(), List.of());
     View view =
         new SchemaDefinition(ddl, Map.of("Asia/Tokyo", stored)).compile().views().getFirst();
-    RowBatch rows = new RowBatch(view.table());
+    RowBatch rows = new RowBatch(view.tables().getFirst());
     rows.setLong(3, rows.addRow(), 0);
-    Contribution contribution = new Contribution(view);
-    assertThat(view.evaluate(rows, 0, contribution)).isTrue();
+    Contribution contribution = new Contribution(view.output());
+    assertThat(view.output().evaluate(rows, 0, contribution)).isTrue();
     assertThat(contribution.getLong(0)).isEqualTo(7_000_000);
     assertThatThrownBy(() -> new SchemaDefinition(ddl, Map.of()).compile().views())
         .hasMessageContaining("no rules for time zone 'Asia/Tokyo'");

@@ -33,7 +33,7 @@ final class SchemaMemoryTest {
         assertThat(schema.findTable("t7")).contains(schema.tables().get(7));
         assertThat(schema.tables().get(7).schemaVersion()).isEqualTo(schema.version());
       }
-      assertThat(versions.getLast().views().getLast().table().name()).isEqualTo("t7");
+      assertThat(versions.getLast().views().getLast().tables().getFirst().name()).isEqualTo("t7");
     }
   }
 

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Compares random views with DuckDB. Over the rows that {@link View#evaluate} accepts, DuckDB must
+ * Compares random views with DuckDB. Over the rows that {@link Projection#evaluate} accepts, DuckDB must
  * raise no error and give the same types, groups and sums. For a longer run, set the system
  * properties {@code differential.seed} and {@code differential.views}.
  */
@@ -96,12 +96,12 @@ class ViewDifferentialTest {
             .compileChange(BASE)
             .views()
             .getLast();
-    Contribution contribution = new Contribution(view);
+    Contribution contribution = new Contribution(view.output());
     Map<List<String>, BigInteger[]> groups = new HashMap<>();
     List<Integer> acceptedIds = new ArrayList<>();
     for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
       try {
-        if (view.evaluate(rows, rowIndex, contribution)) {
+        if (view.output().evaluate(rows, rowIndex, contribution)) {
           addContribution(groups, view, contribution);
         }
         acceptedIds.add(rowIndex);

@@ -46,8 +46,8 @@ class ViewExpressionTest {
   void evaluatesExactly(String expression, String expected) {
     Schema schema = compileView(expression);
     View view = schema.views().getFirst();
-    Contribution result = new Contribution(view);
-    view.evaluate(createValidRow(schema, "eu  ", "Asia/Tokyo"), 0, result);
+    Contribution result = new Contribution(view.output());
+    view.output().evaluate(createValidRow(schema, "eu  ", "Asia/Tokyo"), 0, result);
     ColumnType type = view.dimensions().getFirst().type();
     assertThat(result.isNull(0) ? null : ValueText.format(type, result.getLong(0)))
         .isEqualTo(expected);

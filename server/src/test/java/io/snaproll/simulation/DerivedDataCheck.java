@@ -144,7 +144,7 @@ final class DerivedDataCheck implements Storage.Listener {
   private boolean hasSegment(Position end) {
     BucketLayout layout = history.getBucketLayout();
     return segmentEnds.contains(end)
-        || (end.snapshotId() <= layout.getSplitSnapshotId(end.bucketId())
+        || (end.snapshotId() <= layout.getStartSnapshotId(end.bucketId())
             && hasSegment(new Position(layout.getParentId(end.bucketId()), end.snapshotId())));
   }
 }

@@ -74,7 +74,9 @@ final class EventModel {
     static ViewModel of(View view) {
       Matcher factor = Pattern.compile("(\\d+) \\* COALESCE").matcher(view.selectSql());
       return new ViewModel(
-          view.name(), view.table().id(), factor.find() ? Long.parseLong(factor.group(1)) : 0);
+          view.name(),
+          view.tables().getFirst().id(),
+          factor.find() ? Long.parseLong(factor.group(1)) : 0);
     }
 
     String formatDdl(String tableName) {

@@ -7,8 +7,10 @@ import io.snaproll.tool.cli.Main;
 import io.snaproll.tool.verify.EventSource;
 import io.snaproll.tool.verify.RecomputeEngine;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.apache.spark.SparkConf;
 import org.apache.spark.api.java.JavaRDD;
@@ -33,6 +35,7 @@ public final class SparkEngine implements RecomputeEngine {
   private final JavaSparkContext spark;
   private final Broadcast<Map<String, ZonePeriods>> zones;
   private final ProgressLog progressLog;
+  private final Map<Integer, ViewQuery.RowReader> retainedRowsByTableId = new HashMap<>();
 
   SparkEngine(Context context) throws IOException {
     this.context = context;
@@ -62,6 +65,7 @@ public final class SparkEngine implements RecomputeEngine {
   public TableEvents openTable(Table table, List<EventSource> sources) {
     var scan = new TableScan(spark, context.store().locate(""), sources, maxTaskEventCount);
     JavaRDD<long[]> superseded = SupersededEvents.findPositions(spark, table, scan);
+    ViewQuery.RowReader rows = (_, columnIndexes) -> scan.readLiveRows(superseded, columnIndexes);
     return new TableEvents() {
       @Override
       public long countEvents() throws IOException {
@@ -71,17 +75,33 @@ public final class SparkEngine implements RecomputeEngine {
 
       @Override
       public void evaluateView(View view) throws IOException {
-        spark.setCallSite(view + ": summing rows");
-        ViewQuery query = new ViewQuery(view, zones);
-        var rows = scan.readLiveRows(superseded, query.listColumnIndexes());
-        var groups = query.aggregateRows(session, rows);
-        callSpark(
-            () -> {
-              new GroupImport(context, view).importGroups(groups);
-              return true;
-            });
+        importGroups(view, rows);
+      }
+
+      @Override
+      public void retainRows() {
+        retainedRowsByTableId.put(table.id(), rows);
       }
     };
+  }
+
+  @Override
+  public void evaluateJoin(View view) throws IOException {
+    importGroups(
+        view,
+        (table, columnIndexes) ->
+            Objects.requireNonNull(retainedRowsByTableId.get(table.id()))
+                .readLiveRows(table, columnIndexes));
+  }
+
+  private void importGroups(View view, ViewQuery.RowReader rows) throws IOException {
+    spark.setCallSite(view + ": summing rows");
+    var groups = new ViewQuery(view, zones).aggregateRows(session, rows);
+    callSpark(
+        () -> {
+          new GroupImport(context, view).importGroups(groups);
+          return true;
+        });
   }
 
   /** Scala throws the checked SparkException without declaring it. */

@@ -25,7 +25,7 @@ public final class RecomputeBenchmark {
     Lake lake = Lake.open(ObjectStores.open(args[0]));
     SnapshotSql snapshot = SnapshotSql.load(lake, null);
     View view = snapshot.getSchema().views().getFirst();
-    List<EventSource> sources = snapshot.listSources(view.table());
+    List<EventSource> sources = snapshot.listSources(view.tables().getFirst());
     PrintWriter log = new PrintWriter(System.out, true, UTF_8);
     try (var workspace = new Workspace(Path.of(System.getProperty("java.io.tmpdir")), 1024, log);
         var engine =
@@ -38,7 +38,7 @@ public final class RecomputeBenchmark {
                     log))) {
       for (int run = 0; run < Integer.parseInt(args[1]); run++) {
         long startNanos = System.nanoTime();
-        RecomputeEngine.TableEvents events = engine.openTable(view.table(), sources);
+        RecomputeEngine.TableEvents events = engine.openTable(view.tables().getFirst(), sources);
         long eventCount = events.countEvents();
         events.evaluateView(view);
         double seconds = (System.nanoTime() - startNanos) / 1e9;

@@ -118,7 +118,7 @@ final class ErasureEndpoints {
             Arrays.stream(retention.listHeldSnapshotIds()).mapToObj(versions::findSchema))
         .distinct()
         .flatMap(schema -> schema.views().stream())
-        .filter(view -> view.table().id() == table.id() && view.readsColumn(index))
+        .filter(view -> view.readsColumn(table.id(), index))
         .findFirst()
         .ifPresent(
             view -> {

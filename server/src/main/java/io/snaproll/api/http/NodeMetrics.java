@@ -164,6 +164,7 @@ public final class NodeMetrics {
     MergeProgress merge = cluster.peers().getMergeProgress(self);
     cluster.state().getMembership().getBucketIds(self.nodeId()).stream()
         .filter(bucketId -> !cluster.lake().getBucketLayout().isPending(bucketId))
+        .flatMap(cluster.lake().getBucketLayout()::streamColocatedIds)
         .mapToLong(merge::getSnapshotId)
         .min()
         .ifPresent(snapshotId -> snapshotIds.put("merge", snapshotId));

@@ -137,14 +137,12 @@ final class SnapshotEndpoints {
 
   private void checkNoViewReadsErasedColumn(Erasures erasures, long snapshotId) {
     for (View view : cluster.lake().catalog().getVersions().findSchema(snapshotId).views()) {
-      for (int index :
-          erasures.columnIndexesByTableId().getOrDefault(view.table().id(), List.of())) {
-        if (view.readsColumn(index)) {
-          throw new RequestException(
-              ErrorCode.CONFLICT,
-              "snapshot=%d cannot be rebuilt: its view %s reads the erased column %s"
-                  .formatted(snapshotId, view, view.table().columns().get(index).name()));
-        }
+      String columnName = erasures.findColumnOf(view);
+      if (columnName != null) {
+        throw new RequestException(
+            ErrorCode.CONFLICT,
+            "snapshot=%d cannot be rebuilt: its view %s reads the erased column %s"
+                .formatted(snapshotId, view, columnName));
       }
     }
   }

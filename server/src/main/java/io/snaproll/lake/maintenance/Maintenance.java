@@ -169,7 +169,9 @@ public final class Maintenance {
             id ->
                 cluster
                     .log()
-                    .wasNewestWithin(progress.getRestoredSnapshotId(id), MAX_RESTORED_LAG_MILLIS));
+                    .wasNewestWithin(
+                        progress.findMinRestoredSnapshotId(cluster.lake().getBucketLayout(), id),
+                        MAX_RESTORED_LAG_MILLIS));
   }
 
   private void repeat(String jobName, Executor executor, long delayMillis, Job job) {

@@ -89,10 +89,17 @@ final class Compaction {
       RunWriter writer,
       BooleanSupplier isCancelled)
       throws IOException {
-    EntryCursor[] cursors =
-        inputs.reversed().stream()
-            .map(run -> new RunScan(run, isCancelled))
-            .toArray(EntryCursor[]::new);
+    mergeCursors(
+        inputs.reversed().stream().<EntryCursor>map(run -> new RunScan(run, isCancelled)).toList(),
+        filter,
+        writer);
+  }
+
+  /** Like {@link #merge}, for {@code inputs} that start with the newest. */
+  static void mergeCursors(
+      List<EntryCursor> inputs, Predicate<EntryCursor> filter, RunWriter writer)
+      throws IOException {
+    EntryCursor[] cursors = inputs.toArray(EntryCursor[]::new);
     // The rank above the cursor's index: the minimum is the newest entry of the lowest rank.
     long[] heads = new long[cursors.length];
     for (int i = 0; i < cursors.length; i++) {

@@ -5,7 +5,9 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
+import io.snaproll.common.ByteReader;
 import io.snaproll.common.CorruptDataException;
+import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Lake;
 import io.snaproll.merge.index.IndexCheckpoints.FileDigest;
 import io.snaproll.merge.index.IndexCheckpoints.Manifest;
@@ -13,6 +15,7 @@ import io.snaproll.merge.index.IndexCheckpoints.StoredFile;
 import io.snaproll.merge.index.RunLayout.Footer;
 import io.snaproll.merge.index.RunLayout.Identity;
 import io.snaproll.merge.index.RunLayout.Range;
+import io.snaproll.schema.Schema;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -126,11 +129,12 @@ final class FileKeyIndex implements KeyIndex {
         file -> {
           try (RunWriter writer =
               new RunWriter(
-                  file, getIdentity(range), overlay.getEntryCount(), overlay.getEntryBytes())) {
+                  file,
+                  getIdentity(range),
+                  overlay.estimateTotalEntryCount(),
+                  overlay.getEntryBytes())) {
             writer.setErasure(range.baseSnapshotId() == 0 ? initialErasureCount : 0, null);
-            for (EntryCursor cursor = overlay.openCursor(); cursor.advance(); ) {
-              writer.append(cursor);
-            }
+            overlay.writeEntries(writer);
             writer.finish();
           }
         });
@@ -280,11 +284,8 @@ final class FileKeyIndex implements KeyIndex {
             inputs.getFirst().range().baseSnapshotId(), inputs.getLast().range().lastSnapshotId());
     long entryCount = sumOwnShare(inputs, Footer::entryCount);
     long entryBytes = sumOwnShare(inputs, Footer::entryBytes);
-    boolean wasSplit = computeDepth(inputs.getLast()) > 0;
-    KeyRange keys = KeyRange.ofBucket(lake.getBucketLayout(), bucketId, range.lastSnapshotId());
-    // A key that starts with a zero byte is not that of a row, and belongs to every bucket.
     Predicate<EntryCursor> filter =
-        entry -> !wasSplit || entry.array[entry.keyOffset] == 0 || keys.containsHash(entry.hash);
+        BucketLayout.isOperator(bucketId) ? selectLivePages(range) : selectOwnKeys(inputs, range);
     createRun(
         RunName.ofCompleteRun(range),
         file -> {
@@ -298,6 +299,29 @@ final class FileKeyIndex implements KeyIndex {
             writer.finish();
           }
         });
+  }
+
+  /** A key that starts with a zero byte is not that of a row, and belongs to every bucket. */
+  private Predicate<EntryCursor> selectOwnKeys(List<Run> inputs, Range range) {
+    boolean wasSplit = computeDepth(inputs.getLast()) > 0;
+    KeyRange keys = KeyRange.ofBucket(lake.getBucketLayout(), bucketId, range.lastSnapshotId());
+    return entry -> !wasSplit || entry.array[entry.keyOffset] == 0 || keys.containsHash(entry.hash);
+  }
+
+  /**
+   * An operator bucket's key starts with its arrangement's id, or with 0. An empty value deletes a
+   * page, which needs no entry once no older run exists.
+   */
+  private Predicate<EntryCursor> selectLivePages(Range range) {
+    Schema.Dataflow dataflow =
+        lake.catalog().getVersions().findSchema(range.lastSnapshotId()).dataflow();
+    return entry -> {
+      ByteReader key = new ByteReader(entry.array);
+      key.seek(entry.keyOffset);
+      int arrangementId = key.readUnsignedInt();
+      return (arrangementId == 0 || !dataflow.isDropped(arrangementId))
+          && (entry.valueOffset < entry.end || range.baseSnapshotId() > 0);
+    };
   }
 
   private void download(Manifest manifest, long maxDownloadBytes) throws IOException {

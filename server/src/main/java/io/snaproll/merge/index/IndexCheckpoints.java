@@ -77,7 +77,7 @@ public final class IndexCheckpoints {
   /** Returns the keys that neither a bucket's newest two checkpoints nor a later upload needs. */
   public static List<String> listExpiredKeys(Lake lake) throws IOException {
     List<String> keys = new ArrayList<>();
-    for (int bucketId = 0; bucketId < lake.getBucketLayout().countBuckets(); bucketId++) {
+    for (int bucketId : lake.getBucketLayout().streamIds().toArray()) {
       new IndexCheckpoints(lake, bucketId).collectExpiredKeys(keys);
     }
     return keys;
@@ -89,11 +89,18 @@ public final class IndexCheckpoints {
     return listExpiredKeys(lake).stream().anyMatch(key -> SnapshotKeys.parse(key) < cutoffId);
   }
 
-  /** Counts the buckets that have checkpoints, and no file from before an erasure. */
+  /**
+   * Counts the key buckets that have checkpoints and no file from before an erasure, like the
+   * operator buckets that are placed with them.
+   */
   public static int countErasedBuckets(Lake lake, int erasureNumber) throws IOException {
     int count = 0;
     for (int bucketId = 0; bucketId < lake.getBucketLayout().countBuckets(); bucketId++) {
-      count += new IndexCheckpoints(lake, bucketId).isErased(erasureNumber) ? 1 : 0;
+      boolean isErased = true;
+      for (int id : lake.getBucketLayout().streamColocatedIds(bucketId).toArray()) {
+        isErased = isErased && new IndexCheckpoints(lake, id).isErased(erasureNumber);
+      }
+      count += isErased ? 1 : 0;
     }
     return count;
   }
@@ -125,6 +132,12 @@ public final class IndexCheckpoints {
   public long findSnapshotId(long maxSnapshotId) throws IOException {
     String key = findManifestKey(maxSnapshotId);
     return key == null ? 0 : SnapshotKeys.parse(key);
+  }
+
+  /** Returns the snapshot id of the oldest checkpoint, or 0. */
+  public long findOldestSnapshotId() throws IOException {
+    List<String> keys = SnapshotKeys.list(store, manifestPrefix);
+    return keys.isEmpty() ? 0 : SnapshotKeys.parse(keys.getFirst());
   }
 
   /** Like {@link #findSnapshotId}, for the checkpoint that {@link #restore} would try first. */
@@ -206,13 +219,13 @@ public final class IndexCheckpoints {
 
   private @Nullable IndexCheckpoints findParent() {
     BucketLayout layout = lake.getBucketLayout();
-    return bucketId < layout.initialCount()
+    return bucketId < layout.initialCount() || BucketLayout.isOperator(bucketId)
         ? null
         : new IndexCheckpoints(lake, layout.getParentId(bucketId));
   }
 
   private long limitToSplit(long snapshotId) {
-    return Math.min(snapshotId, lake.getBucketLayout().getSplitSnapshotId(bucketId));
+    return Math.min(snapshotId, lake.getBucketLayout().getStartSnapshotId(bucketId));
   }
 
   private Map<FileDigest, StoredFile> findReusableFiles(int erasureCount) throws IOException {

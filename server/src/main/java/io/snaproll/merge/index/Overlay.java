@@ -8,7 +8,9 @@ import io.snaproll.common.ScratchFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * hash table with linear probing. One thread at a time calls its methods; once the writes have
  * stopped, another may run a cursor.
  *
- * <p>The entries of a large snapshot move to a file; see {@link #spill}. If it cannot be read, a
- * method throws {@link UncheckedIOException}.
+ * <p>The entries of a large snapshot move to a file; see {@link #spill} and {@link #moveToRun}. If
+ * it cannot be read, a method throws {@link UncheckedIOException}.
  */
 public final class Overlay {
   private static final int MIN_SLOT_COUNT = 16;
@@ -34,6 +36,8 @@ public final class Overlay {
 
   private @Nullable ScratchFile spillFile;
   private int spilledBytes;
+  private final SpilledRuns spilledRuns = new SpilledRuns();
+  private long spilledRunBytes;
 
   private final EntryView entry = new EntryView();
 
@@ -51,7 +55,7 @@ public final class Overlay {
 
   /** Returns an empty overlay: this one, unless its arrays are far larger than its last content. */
   public Overlay recycle() {
-    if (spillFile != null || entries.size() < entries.array().length / 8) {
+    if (spillFile != null || spilledRunBytes > 0 || entries.size() < entries.array().length / 8) {
       return new Overlay();
     }
     entries.clear();
@@ -71,8 +75,22 @@ public final class Overlay {
     entries = new ByteWriter();
   }
 
-  /** Deletes the file of {@link #spill}, if there is one. No entry may be read afterwards. */
+  /**
+   * Moves the entries and their slots to a run in {@code directory}, so that their number has no
+   * limit. Only {@link #getAll} and the index's write find them afterwards.
+   */
+  public void moveToRun(Path directory) throws IOException {
+    spilledRuns.addEntries(openCursor(), entryCount, getEndOffset() - 1L, directory);
+    spilledRunBytes = spilledRuns.getEntryBytes();
+    entries = new ByteWriter();
+    entries.writeByte(0);
+    slots = new long[MIN_SLOT_COUNT];
+    entryCount = 0;
+  }
+
+  /** Deletes the overlay's files, if it has any. No entry may be read afterwards. */
   public void deleteSpillFile() {
+    spilledRuns.close();
     if (spillFile != null) {
       spillFile.close();
     }
@@ -81,6 +99,10 @@ public final class Overlay {
   /** Counts overwritten entries too. Returns 0 only if the overlay is empty. */
   public long estimateSizeBytes() {
     return getEntryBytes() + (long) entryCount * SLOT_BYTES_PER_ENTRY;
+  }
+
+  public long estimateHeapBytes() {
+    return estimateSizeBytes() - spilledBytes - spilledRunBytes;
   }
 
   /** Returns the offset of a key's entry, or 0 if it has none. A later entry has a higher one. */
@@ -109,6 +131,11 @@ public final class Overlay {
       if (values[i] == null && findOffset(keys, firstKeyIndex + i) != 0) {
         values[i] = entry.copyBatchedValue(values.length);
       }
+    }
+    try {
+      spilledRuns.getAll(keys, firstKeyIndex, values);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -139,7 +166,19 @@ public final class Overlay {
   }
 
   long getEntryBytes() {
-    return getEndOffset() - 1L;
+    return getEndOffset() - 1L + spilledRunBytes;
+  }
+
+  /** Returns an upper bound that includes the entries of {@link #moveToRun}. */
+  long estimateTotalEntryCount() {
+    return entryCount + spilledRuns.countEntries();
+  }
+
+  /** Appends each key with its newest value. */
+  void writeEntries(RunWriter writer) throws IOException {
+    List<EntryCursor> cursors = new ArrayList<>(List.of(openCursor()));
+    cursors.addAll(spilledRuns.openCursors());
+    Compaction.mergeCursors(cursors, _ -> true, writer);
   }
 
   EntryCursor openCursor() {

@@ -53,7 +53,8 @@ public final class ServeService {
   private final InlineReader inlineReader;
   private final AtomicInteger readCount = new AtomicInteger();
 
-  public ServeService(Cluster cluster, RollupStorage storage, long checkpointIntervalMillis) {
+  public ServeService(
+      Cluster cluster, ChangeFeed feed, RollupStorage storage, long checkpointIntervalMillis) {
     this.cluster = cluster;
     this.checkpointIntervalMillis = checkpointIntervalMillis;
     views = new ReadableViews(cluster);
@@ -64,9 +65,7 @@ public final class ServeService {
         new DiskReserve(
             storage.freeDiskBytes(), () -> cluster.memory().getReservedBytes(MemoryPool.ROLLUPS));
     replicator =
-        new ShardReplicator(
-            new ShardReplay.Context(cluster, new ChangeFeed(cluster), catalog, memory),
-            diskReserve);
+        new ShardReplicator(new ShardReplay.Context(cluster, feed, catalog, memory), diskReserve);
     checkpointer = new Checkpointer(cluster, catalog, replicator);
     long cacheBytes =
         Math.min(MAX_CACHE_BYTES, cluster.environment().heapBytes() / CACHE_HEAP_DIVISOR);

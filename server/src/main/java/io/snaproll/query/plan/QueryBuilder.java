@@ -96,6 +96,11 @@ public final class QueryBuilder {
           "view=%s has no dimension for the token's filter %s"
               .formatted(columns.view().name(), filter));
     }
+    if (!view().isIsolatedBy(dimension.name())) {
+      throw RequestException.forbidden(
+          "view=%s joins rows of several values of the token's filter %s"
+              .formatted(view().name(), filter));
+    }
     FilterBuilder admitted = new FilterBuilder(view(), dimension);
     try {
       char[] value = filter.valueText().toCharArray();

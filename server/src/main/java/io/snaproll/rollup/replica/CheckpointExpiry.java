@@ -7,6 +7,7 @@ import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Outcome;
 import io.snaproll.lake.maintenance.GarbageSource;
+import io.snaproll.merge.ExchangeRetention;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -23,10 +24,16 @@ import java.util.function.Supplier;
 public final class CheckpointExpiry implements GarbageSource {
   private final Supplier<LakeState> states;
   private final Proposer proposer;
+  private final ExchangeRetention exchangeRetention;
   private final CheckpointGarbage garbage;
   private long previousSnapshotId;
 
-  public CheckpointExpiry(Lake lake, Supplier<LakeState> states, Proposer proposer) {
+  public CheckpointExpiry(
+      Lake lake,
+      Supplier<LakeState> states,
+      Proposer proposer,
+      ExchangeRetention exchangeRetention) {
+    this.exchangeRetention = exchangeRetention;
     this.states = states;
     this.proposer = proposer;
     garbage = new CheckpointGarbage(lake);
@@ -37,7 +44,10 @@ public final class CheckpointExpiry implements GarbageSource {
     LakeState state = states.get();
     ExpiredSegments expired = state.getExpiredSegments();
     previousSnapshotId = expired.snapshotId();
-    return garbage.listExpiredKeys(state.getRetention(), Set.copyOf(expired.keys()));
+    return garbage.listExpiredKeys(
+        state.getRetention(),
+        Set.copyOf(expired.keys()),
+        exchangeRetention.findLastUnneededSnapshotId());
   }
 
   @Override

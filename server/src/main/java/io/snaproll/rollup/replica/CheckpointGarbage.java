@@ -35,9 +35,11 @@ final class CheckpointGarbage {
 
   /**
    * The arguments were read before the call. {@code expiredSegmentKeys} count as deleted, and are
-   * returned while they exist. Blocks on the store.
+   * returned while they exist. No change log after {@code maxReplayFloorId} expires. Blocks on the
+   * store.
    */
-  List<String> listExpiredKeys(Retention retention, Set<String> expiredSegmentKeys)
+  List<String> listExpiredKeys(
+      Retention retention, Set<String> expiredSegmentKeys, long maxReplayFloorId)
       throws IOException {
     taggedIds.clear();
     retention.tags().forEach(tag -> taggedIds.add(tag.snapshotId()));
@@ -54,7 +56,7 @@ final class CheckpointGarbage {
     long[] heldIds = retention.listHeldSnapshotIds();
     List<String> keys = new ArrayList<>();
     ErasedRollups erasedRollups = new ErasedRollups(lake, retention);
-    long replayFloorId = Long.MAX_VALUE;
+    long replayFloorId = maxReplayFloorId;
     for (int shardId = 0; shardId < lake.config().shardCount(); shardId++) {
       List<SegmentKey> segments = segmentsByShard.getOrDefault(shardId, List.of());
       Set<String> usedKeys = listUsedSegments(shardId, segments);

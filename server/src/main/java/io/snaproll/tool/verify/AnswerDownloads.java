@@ -2,7 +2,6 @@ package io.snaproll.tool.verify;
 
 import com.google.common.base.Throwables;
 import io.snaproll.schema.Column;
-import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
 import io.snaproll.tool.client.NodeClient;
 import io.snaproll.tool.client.NodeClient.UnprocessableException;
@@ -90,12 +89,8 @@ final class AnswerDownloads implements AutoCloseable {
     return List.of(view.dimensions(), totalDimensions);
   }
 
-  List<View> listViews(Table table) {
-    return answers.stream()
-        .map(Answer::view)
-        .filter(view -> view.table().id() == table.id())
-        .distinct()
-        .toList();
+  List<View> listViews() {
+    return answers.stream().map(Answer::view).distinct().toList();
   }
 
   List<Answer> listAnswers(View view) {

@@ -38,11 +38,25 @@ public final class DuckDbEngine implements RecomputeEngine {
 
       @Override
       public void evaluateView(View view) throws IOException {
+        getRecompute().evaluateView(view);
+      }
+
+      @Override
+      public void retainRows() throws IOException {
+        getRecompute().copyLiveRows();
+      }
+
+      private Recompute getRecompute() throws IOException {
         if (recompute == null) {
           recompute = new Recompute(database, tableSql, maxBatchRowCount);
         }
-        recompute.evaluateView(view);
+        return recompute;
       }
     };
+  }
+
+  @Override
+  public void evaluateJoin(View view) throws IOException {
+    JoinRecompute.evaluateView(database, view);
   }
 }

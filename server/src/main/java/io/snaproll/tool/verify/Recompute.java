@@ -4,6 +4,7 @@ import static io.snaproll.tool.verify.Sql.joinList;
 import static io.snaproll.tool.verify.Sql.quoteName;
 
 import io.snaproll.schema.Schema;
+import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
 import io.snaproll.tool.verify.TableSql.Stage;
 import java.io.IOException;
@@ -45,7 +46,7 @@ public final class Recompute {
       StoredZones.install(database, schema);
       for (View view : schema.views()) {
         try {
-          new Recompute(database, new TableSql(view.table(), List.of()), 1).evaluateView(view);
+          evaluateWithoutRows(database, view);
         } catch (IOException e) {
           throw new IOException("view " + view + " cannot be recomputed: " + e.getMessage(), e);
         }
@@ -54,19 +55,45 @@ public final class Recompute {
     }
   }
 
+  private static void evaluateWithoutRows(DuckDb database, View view) throws IOException {
+    for (Table table : JoinRecompute.listTables(view)) {
+      Recompute recompute = new Recompute(database, new TableSql(table, List.of()), 1);
+      if (!view.formula().hasJoin()) {
+        recompute.evaluateView(view);
+        return;
+      }
+      recompute.copyLiveRows();
+    }
+    JoinRecompute.evaluateView(database, view);
+  }
+
+  /** Stores the table's live rows for {@link JoinRecompute}. */
+  void copyLiveRows() throws IOException {
+    Table table = batches.getFirst().table();
+    String copyName = JoinRecompute.formatCopyName(table);
+    String insert = " INSERT INTO %s FROM %s".formatted(copyName, quoteName(table.name()));
+    database.execute(new TableSql(table, List.of()).formatCreateBatchView(table));
+    database.execute(
+        "CREATE OR REPLACE TABLE %s AS FROM %s".formatted(copyName, quoteName(table.name())));
+    database.execute("DROP VIEW " + quoteName(table.name()));
+    database.executeConcurrently(
+        batches.stream().map(batch -> batch.formatCreateBatchView(table) + insert).toList());
+  }
+
   /** Replaces the table {@code _groups} with the view's rows. */
   void evaluateView(View view) throws IOException {
+    Table table = view.formula().inputs().getFirst().table();
     boolean isSplit = batches.size() > 1;
-    TableSql initial = isSplit ? new TableSql(view.table(), List.of()) : batches.getFirst();
-    database.execute(initial.formatCreateBatchView(view));
+    TableSql initial = isSplit ? new TableSql(table, List.of()) : batches.getFirst();
+    database.execute(initial.formatCreateBatchView(table));
     database.execute("CREATE OR REPLACE TABLE _groups AS " + ViewSql.formatSelect(view));
-    database.execute("DROP VIEW " + quoteName(view.table().name()));
+    database.execute("DROP VIEW " + quoteName(table.name()));
     if (isSplit) {
       database.executeConcurrently(
           batches.stream()
               .map(
                   batch ->
-                      batch.formatCreateBatchView(view)
+                      batch.formatCreateBatchView(table)
                           + " INSERT INTO _groups "
                           + ViewSql.formatSelect(view))
               .toList());

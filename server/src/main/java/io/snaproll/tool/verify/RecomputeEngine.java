@@ -23,12 +23,21 @@ public interface RecomputeEngine extends AutoCloseable {
   interface TableEvents {
     long countEvents() throws IOException;
 
-    /** Replaces the table {@code _groups} of the context's database with the view's rows. */
+    /**
+     * Replaces the table {@code _groups} of the context's database with the rows of a view that
+     * reads only this table, once.
+     */
     void evaluateView(View view) throws IOException;
+
+    /** Keeps the live rows for {@link RecomputeEngine#evaluateJoin}. */
+    void retainRows() throws IOException;
   }
 
   /** {@code sources} are in event order, and their paths are keys of the context's store. */
   TableEvents openTable(Table table, List<EventSource> sources) throws IOException;
+
+  /** Like {@link TableEvents#evaluateView}, for a view whose tables' rows are retained. */
+  void evaluateJoin(View view) throws IOException;
 
   @Override
   default void close() {}

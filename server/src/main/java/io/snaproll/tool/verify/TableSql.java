@@ -5,7 +5,6 @@ import static io.snaproll.tool.verify.Sql.quoteName;
 
 import io.snaproll.schema.Column;
 import io.snaproll.schema.Table;
-import io.snaproll.schema.View;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -32,11 +31,11 @@ record TableSql(Table table, List<EventSource> sources) {
   }
 
   /**
-   * Returns a statement that defines the table for {@code view}, and reads the last stage from a
-   * table, as computed for all sources. A column that was added after the view is left out, because
-   * it would hide an alias of the same name.
+   * Returns a statement that defines the table with the columns of {@code shape}, and reads the
+   * last stage from a table, as computed for all sources. A column that was added after a view is
+   * left out, because it would hide an alias of the same name.
    */
-  String formatCreateBatchView(View view) {
+  String formatCreateBatchView(Table shape) {
     String filter =
         sources.isEmpty()
             ? "false"
@@ -46,7 +45,7 @@ record TableSql(Table table, List<EventSource> sources) {
     // must not be pushed into the scan.
     return formatView(
         "CREATE TEMPORARY VIEW",
-        view.table(),
+        shape,
         List.of(new Stage("_superseded", "FROM main._superseded WHERE " + filter)),
         table.schemaVersion() > 0 ? " OFFSET 0" : "");
   }

@@ -71,7 +71,11 @@ public final class Verifier {
       Predicate<View> isPrefetched =
           view ->
               hasEveryShard
-                  || snapshot.countStoredRows(view.table()) <= AnswerDownloads.MAX_PART_GROUP_COUNT;
+                  || JoinRecompute.listTables(view).stream()
+                      .allMatch(
+                          table ->
+                              snapshot.countStoredRows(table)
+                                  <= AnswerDownloads.MAX_PART_GROUP_COUNT);
       try (var downloads =
           new AnswerDownloads(
               client, selectViews(snapshot, snapshotId), isPrefetched, snapshotId, directory)) {
@@ -107,33 +111,73 @@ public final class Verifier {
       RecomputeEngine engine,
       AnswerDownloads downloads)
       throws IOException, InterruptedException {
-    AnswerComparator comparator = new AnswerComparator(database);
+    Findings findings = new Findings(database, downloads);
     long eventCount = 0;
-    long groupCount = 0;
-    long differenceCount = 0;
-    List<String> differences = new ArrayList<>();
     for (Table table : snapshot.getSchema().tables()) {
       RecomputeEngine.TableEvents events = engine.openTable(table, snapshot.listSources(table));
       long tableEventCount = events.countEvents();
       eventCount += tableEventCount;
       log.printf("%s: merging %,d events at snapshot %d%n", table, tableEventCount, snapshotId);
-      for (View view : downloads.listViews(table)) {
-        log.printf("%s: recomputing%n", view);
-        events.evaluateView(view);
-        for (AnswerDownloads.Answer answer : downloads.listAnswers(view)) {
-          List<Column> dimensions = answer.dimensions();
-          List<String> names = dimensions.stream().map(Column::name).toList();
-          log.printf("%s: comparing by %s%n", view, names);
-          int maxListedCount = MAX_LISTED_DIFFERENCE_COUNT - differences.size();
-          Comparison result =
-              comparator.compareAnswer(
-                  view, dimensions, answer.awaitFile(database), maxListedCount);
-          groupCount += dimensions.equals(view.dimensions()) ? result.groupCount() : 0;
-          differenceCount += result.differenceCount();
-          differences.addAll(result.differences());
+      boolean isJoined = false;
+      for (View view : downloads.listViews()) {
+        if (JoinRecompute.listTables(view).stream().noneMatch(read -> read.id() == table.id())) {
+          continue;
+        }
+        if (view.formula().hasJoin()) {
+          isJoined = true;
+        } else {
+          log.printf("%s: recomputing%n", view);
+          events.evaluateView(view);
+          findings.compareAnswers(view);
         }
       }
+      if (isJoined) {
+        events.retainRows();
+      }
     }
-    return new Report(snapshotId, eventCount, groupCount, differenceCount, differences);
+    for (View view : downloads.listViews()) {
+      if (view.formula().hasJoin()) {
+        log.printf("%s: recomputing%n", view);
+        engine.evaluateJoin(view);
+        findings.compareAnswers(view);
+      }
+    }
+    return new Report(
+        snapshotId,
+        eventCount,
+        findings.groupCount,
+        findings.differenceCount,
+        findings.differences);
+  }
+
+  /** The result of the comparisons so far. */
+  private final class Findings {
+    final List<String> differences = new ArrayList<>();
+    long groupCount;
+    long differenceCount;
+    private final DuckDb database;
+    private final AnswerDownloads downloads;
+    private final AnswerComparator comparator;
+
+    Findings(DuckDb database, AnswerDownloads downloads) throws IOException {
+      this.database = database;
+      this.downloads = downloads;
+      comparator = new AnswerComparator(database);
+    }
+
+    /** The database must have the view's recomputed groups. */
+    void compareAnswers(View view) throws IOException, InterruptedException {
+      for (AnswerDownloads.Answer answer : downloads.listAnswers(view)) {
+        List<Column> dimensions = answer.dimensions();
+        List<String> names = dimensions.stream().map(Column::name).toList();
+        log.printf("%s: comparing by %s%n", view, names);
+        int maxListedCount = MAX_LISTED_DIFFERENCE_COUNT - differences.size();
+        Comparison result =
+            comparator.compareAnswer(view, dimensions, answer.awaitFile(database), maxListedCount);
+        groupCount += dimensions.equals(view.dimensions()) ? result.groupCount() : 0;
+        differenceCount += result.differenceCount();
+        differences.addAll(result.differences());
+      }
+    }
   }
 }

@@ -54,7 +54,26 @@ public final class ViewSql {
                   quoteName(view.measures().get(i).name())));
     }
     return "SELECT %s FROM (SELECT %s FROM %s WHERE %s) GROUP BY ALL"
-        .formatted(outputs, values, quoteName(view.table().name()), format(formula.filter()));
+        .formatted(outputs, values, formatInputs(formula), format(formula.filter()));
+  }
+
+  private static String formatInputs(ViewFormula formula) {
+    if (!formula.hasJoin()) {
+      return quoteName(formula.inputs().getFirst().table().name());
+    }
+    return joinList(
+        formula.inputs(),
+        input ->
+            "(SELECT %s FROM %s)"
+                .formatted(
+                    joinList(
+                        input.table().columns(),
+                        column ->
+                            quoteName(column.name())
+                                + " AS "
+                                + quoteName(
+                                    ViewFormula.qualifyName(input.qualifier(), column.name()))),
+                    quoteName(input.table().name())));
   }
 
   /** Every number has 19 digits, so that no sum, product or comparison of two exceeds 38. */

@@ -371,13 +371,13 @@ class ShardCheckpointsTest {
     fixture.replaceDisk();
     CheckpointGarbage garbage = new CheckpointGarbage(fixture.lake);
     firstWriter.writeChanges(rollups.shards[0], commitAmendments(10), createRetention(0));
-    assertThat(garbage.listExpiredKeys(createRetention(0), Set.of())).isEmpty();
+    assertThat(garbage.listExpiredKeys(createRetention(0), Set.of(), Long.MAX_VALUE)).isEmpty();
     String replacedKey = fixture.lake.store().list("rollups/").getFirst();
     fixture.lake.store().delete(ShardCheckpoints.getKey(0, 10));
     fixture.writeCheckpoints(10, 0);
     writeEveryTenthCheckpoint(60);
 
-    assertThat(garbage.listExpiredKeys(createRetention(60, 10), Set.of()))
+    assertThat(garbage.listExpiredKeys(createRetention(60, 10), Set.of(), Long.MAX_VALUE))
         .filteredOn(key -> key.startsWith("rollups/"))
         .containsExactly(replacedKey);
   }
@@ -527,12 +527,16 @@ class ShardCheckpointsTest {
     writeEveryTenthCheckpoint(60);
     Retention retention = createRetention(60, 15);
     List<String> keys =
-        new ArrayList<>(new CheckpointGarbage(fixture.lake).listExpiredKeys(retention, Set.of()));
+        new ArrayList<>(
+            new CheckpointGarbage(fixture.lake)
+                .listExpiredKeys(retention, Set.of(), Long.MAX_VALUE));
     String segmentKey = late.segments().getLast().key();
     assertThat(keys).contains(segmentKey);
 
     fixture.checkpoints.write(late, ChangeFeed.END_OF_LOG);
-    keys.addAll(new CheckpointGarbage(fixture.lake).listExpiredKeys(retention, Set.of(segmentKey)));
+    keys.addAll(
+        new CheckpointGarbage(fixture.lake)
+            .listExpiredKeys(retention, Set.of(segmentKey), Long.MAX_VALUE));
     for (String key : keys) {
       fixture.lake.store().delete(key);
     }
@@ -671,7 +675,7 @@ CREATE MATERIALIZED VIEW counts AS SELECT id, COUNT(*) AS n FROM t GROUP BY 1;
   private void deleteGarbage(Retention retention) throws IOException {
     CheckpointGarbage garbage = new CheckpointGarbage(fixture.lake);
     for (int round = 0; round < 2; round++) {
-      for (String key : garbage.listExpiredKeys(retention, Set.of())) {
+      for (String key : garbage.listExpiredKeys(retention, Set.of(), Long.MAX_VALUE)) {
         fixture.lake.store().delete(key);
       }
     }

@@ -69,9 +69,9 @@ final class ClusterCommandTest {
     RowBatch rows = builder.parseRows(VerifyCommandTest.EVENTS.replace(":100}", ":101}"));
     View view = builder.lake.schema().views().getFirst();
     ChangeWriter changes = new ChangeWriter(1);
-    Contribution contribution = new Contribution(view);
+    Contribution contribution = new Contribution(view.output());
     for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
-      assertThat(view.evaluate(rows, rowIndex, contribution)).isTrue();
+      assertThat(view.output().evaluate(rows, rowIndex, contribution)).isTrue();
       changes.append(view, contribution, false);
     }
     Shard shard = new Shard(builder.lake.schema(), 0);

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,7 +53,8 @@ final class CommandLineTest {
     for (int ddlVersion : List.of(1, 2)) {
       Path root = directory.resolve("version-" + ddlVersion);
       var schema =
-          new SchemaDefinition(ddl, SchemaDefinition.capture(ddl).zones(), ddlVersion, null);
+          new SchemaDefinition(
+              ddl, SchemaDefinition.capture(ddl).zones(), ddlVersion, null, Map.of());
       Lake.create(
           ObjectStores.create(root.resolve("lake").toString()),
           new LakeConfig("lake", 0, schema, 1, 1, 1, 1_000, 1_000, "UTC", 0));

@@ -164,7 +164,7 @@ final class AnswerComparatorTest {
     try (DuckDb database = new DuckDb()) {
       TableSql table =
           SnapshotSql.load(builder.lake, snapshotId)
-              .selectTable(view.table(), builder.lake.store()::locate);
+              .selectTable(view.tables().getFirst(), builder.lake.store()::locate);
       new Recompute(database, table, 1).evaluateView(view);
       Path file = Files.writeString(directory.resolve("answer.csv"), csv);
       return new AnswerComparator(database).compareAnswer(view, dimensions, file, 100);

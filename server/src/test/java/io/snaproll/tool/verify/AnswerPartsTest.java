@@ -128,7 +128,7 @@ final class AnswerPartsTest {
     try (DuckDb database = new DuckDb()) {
       TableSql table =
           SnapshotSql.load(builder.lake, 1L)
-              .selectTable(view.table(), builder.lake.store()::locate);
+              .selectTable(view.tables().getFirst(), builder.lake.store()::locate);
       new Recompute(database, table, 1).evaluateView(view);
       Path file =
           new AnswerParts(

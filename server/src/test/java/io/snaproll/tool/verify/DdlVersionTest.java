@@ -120,14 +120,15 @@ class DdlVersionTest {
   }
 
   private static Schema compileAsVersion2(SchemaDefinition definition) {
-    return new SchemaDefinition(definition.ddl(), definition.zones(), 2, definition.zoneDatabase())
+    return new SchemaDefinition(
+            definition.ddl(), definition.zones(), 2, definition.zoneDatabase(), Map.of())
         .compile();
   }
 
   private static void assertValue(Schema schema, String zone, String expected) throws IOException {
     View view = schema.views().getFirst();
-    Contribution result = new Contribution(view);
-    view.evaluate(createRow(schema, zone), 0, result);
+    Contribution result = new Contribution(view.output());
+    view.output().evaluate(createRow(schema, zone), 0, result);
     assertThat(ValueText.format(view.dimensions().getFirst().type(), result.getLong(0)))
         .isEqualTo(expected);
     try (DuckDb database = new DuckDb()) {

@@ -92,7 +92,8 @@ final class SnapshotSqlTest {
       throws IOException {
     View view = lake.schema().views().getFirst();
     TableSql table =
-        SnapshotSql.load(lake, snapshotId).selectTable(view.table(), lake.store()::locate);
+        SnapshotSql.load(lake, snapshotId)
+            .selectTable(view.tables().getFirst(), lake.store()::locate);
     String select = "SELECT concat_ws(' ', *COLUMNS(*)) FROM ";
     try (DuckDb database = new DuckDb()) {
       database.limitMemory(1024, directory.resolve("spill"));

@@ -1,10 +1,10 @@
-package io.snaproll.merge;
+package io.snaproll.common;
 
 import java.util.Arrays;
 
 /** Converts between the 36 characters of a lowercase UUID and its 16 bytes. */
-final class UuidText {
-  static final int PACKED_BYTES = 16;
+public final class UuidText {
+  public static final int PACKED_BYTES = 16;
 
   private static final int TEXT_LENGTH = 36;
   private static final int[] DIGIT_OFFSETS = {
@@ -15,7 +15,7 @@ final class UuidText {
   private UuidText() {}
 
   /** Returns whether {@code text} is a UUID, and if so, leaves its bytes in {@code packed}. */
-  static boolean pack(byte[] text, byte[] packed) {
+  public static boolean pack(byte[] text, byte[] packed) {
     if (text.length != TEXT_LENGTH
         || text[8] != '-'
         || text[13] != '-'
@@ -33,7 +33,7 @@ final class UuidText {
     return signs >= 0;
   }
 
-  static byte[] unpack(byte[] array, int offset) {
+  public static byte[] unpack(byte[] array, int offset) {
     byte[] text = new byte[TEXT_LENGTH];
     Arrays.fill(text, (byte) '-');
     for (int i = 0; i < PACKED_BYTES; i++) {

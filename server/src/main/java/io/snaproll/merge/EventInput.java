@@ -1,0 +1,61 @@
+package io.snaproll.merge;
+
+import io.snaproll.lake.Backfill;
+import io.snaproll.lake.SchemaHistory;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Gives key buckets the events of whole snapshots. The coordinator thread owns it. */
+final class EventInput implements PipelineInput {
+  /** More rows would leave the cache before they are merged. */
+  private static final int MAX_PREFETCH_ROW_COUNT = 65_536;
+
+  private final MergeContext context;
+  private EventPrefetcher prefetcher;
+
+  EventInput(MergeContext context, long firstSnapshotId) {
+    this.context = context;
+    prefetcher = new EventPrefetcher(context, firstSnapshotId);
+  }
+
+  @Override
+  public long getTakenSnapshotId() {
+    return prefetcher.getTakenSnapshotId();
+  }
+
+  @Override
+  public @Nullable Step beginStep(List<BucketReplica> replicas, MergeContext.Workers workers) {
+    long mergedId = replicas.stream().mapToLong(BucketReplica::getSnapshotId).min().orElseThrow();
+    if (mergedId > prefetcher.getTakenSnapshotId()) {
+      prefetcher.close();
+      prefetcher = new EventPrefetcher(context, mergedId + 1);
+    }
+    prefetcher.startReads(workers);
+    List<SnapshotEvents> snapshots = prefetcher.take();
+    if (snapshots.isEmpty()) {
+      return null;
+    }
+    for (BucketReplica replica : replicas) {
+      if (replica.getSnapshotId() < snapshots.getLast().snapshotId()) {
+        replica.beginMerge(snapshots);
+      }
+    }
+    SchemaHistory history = context.cluster().lake().catalog().getVersions().history();
+    long rowCount = history.hasStep(snapshots.getLast().snapshotId()) ? Backfill.STEP_ROW_COUNT : 0;
+    for (SnapshotEvents snapshot : snapshots) {
+      rowCount += snapshot.rowCount();
+    }
+    List<SnapshotEvents> prefetched = rowCount <= MAX_PREFETCH_ROW_COUNT ? snapshots : List.of();
+    return new Step(rowCount, () -> prefetched.forEach(SnapshotEvents::prefetchRows));
+  }
+
+  @Override
+  public void startReads(MergeContext.Workers workers) {
+    prefetcher.startReads(workers);
+  }
+
+  @Override
+  public void close() {
+    prefetcher.close();
+  }
+}

@@ -1,0 +1,136 @@
+package io.snaproll.merge;
+
+import io.snaproll.dataflow.Stage;
+import io.snaproll.lake.BucketLayout;
+import io.snaproll.lake.Command;
+import io.snaproll.lake.Lake;
+import io.snaproll.merge.index.KeyIndex;
+import io.snaproll.runtime.Environment;
+import io.snaproll.schema.Schema;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the row changes that an operator bucket receives into its own changes. A snapshot's input
+ * may come in several parts, and its pages move to the disk as they grow, so neither has to fit the
+ * heap. One thread at a time uses it.
+ */
+final class OperatorMerger implements Merger {
+  /** The next change arrays of one snapshot, in the order that every replica sees. */
+  record Input(long snapshotId, List<byte[]> changes, boolean endsSnapshot) {}
+
+  private final Lake lake;
+  private final Environment environment;
+  private final int bucketId;
+  private final int stageNumber;
+  private final int destinationId;
+  private final BucketEntries entries;
+  private final ErasedViews erasedViews;
+  private final Deque<Input> inputs = new ArrayDeque<>();
+  private int changeIndex;
+  private @Nullable Stage stage;
+  private int schemaVersion = -1;
+
+  /** Null between two merges, so that an idle bucket holds no buffer. */
+  private @Nullable ChunkWriter chunks;
+
+  private boolean isWithinSnapshot;
+
+  OperatorMerger(Lake lake, Environment environment, int bucketId, KeyIndex index) {
+    this.lake = lake;
+    this.environment = environment;
+    this.bucketId = bucketId;
+    stageNumber = lake.getBucketLayout().getStage(bucketId);
+    destinationId = BucketLayout.toDestinationId(bucketId, lake.config().shardCount());
+    entries = new BucketEntries(index);
+    erasedViews = ErasedViews.fromCatalog(lake.catalog());
+  }
+
+  void addInput(Input input) {
+    inputs.add(input);
+  }
+
+  @Override
+  public BucketEntries getEntries() {
+    return entries;
+  }
+
+  @Override
+  public boolean hasInput() {
+    return !inputs.isEmpty();
+  }
+
+  @Override
+  public boolean isFinished() {
+    return inputs.isEmpty() && !isWithinSnapshot;
+  }
+
+  @Override
+  public ChangeRange resume() throws IOException {
+    ChunkWriter writer =
+        chunks != null
+            ? chunks
+            : new ChunkWriter(lake.config(), bucketId, inputs.getFirst().snapshotId(), 1);
+    while (!inputs.isEmpty() && resumeInput(inputs.getFirst(), writer)) {
+      inputs.removeFirst();
+      changeIndex = 0;
+    }
+    chunks = isFinished() ? null : writer;
+    if (chunks != null
+        && entries.getOverlay().estimateHeapBytes()
+            > BufferLimits.of(environment, lake).replicaBytes()) {
+      entries.getOverlay().moveToRun(environment.temporaryDirectory());
+    }
+    return writer.takeRange();
+  }
+
+  /** The key buckets report, because only their expressions can overflow. */
+  @Override
+  public List<Command.ReportBackfill> listBackfillReports(long snapshotId) {
+    return List.of();
+  }
+
+  private boolean resumeInput(Input input, ChunkWriter writer) throws IOException {
+    Stage operators = prepareStage(input.snapshotId());
+    if (!isWithinSnapshot) {
+      isWithinSnapshot = true;
+      writer.beginSnapshot(
+          (stageNumber + 1) * lake.config().bucketCount(),
+          true,
+          lake.config().findSuccessorId(input.snapshotId()),
+          erasedViews.getSecondChunkIndex(input.snapshotId()));
+    }
+    int stepCount = input.changes().size() + (input.endsSnapshot() ? 1 : 0);
+    for (; operators.resume(writer); changeIndex++) {
+      if (changeIndex < input.changes().size()) {
+        operators.addChanges(input.changes().get(changeIndex), destinationId);
+      } else if (changeIndex < stepCount) {
+        operators.closeBatch();
+      } else {
+        if (input.endsSnapshot()) {
+          writer.finishSnapshot();
+          isWithinSnapshot = false;
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A dropped view that read an erased column gets no state, since old change logs have it. */
+  private Stage prepareStage(long snapshotId) {
+    Schema schema = lake.catalog().getVersions().findSchema(snapshotId);
+    if (stage == null || schema.version() != schemaVersion) {
+      schemaVersion = schema.version();
+      stage =
+          new Stage(
+              schema.views().stream().filter(view -> !erasedViews.contains(schema, view)).toList(),
+              stageNumber,
+              new OperatorPages(entries));
+    }
+    return stage;
+  }
+}

@@ -1,0 +1,116 @@
+package io.snaproll.schema;
+
+import io.snaproll.schema.plan.ViewPlan;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Compiles the expressions of a stored plan. It makes no choice. One thread uses it. */
+final class PlanBinder {
+  /** The rows of a source. {@code inputs} is empty for a table, and else has a join's two. */
+  private record Rows(Table table, Scope scope, List<Arrangement> inputs) {}
+
+  private record ArrangedRows(Arrangement arrangement, Scope.Input columns) {}
+
+  private final List<Table> tables;
+  private final ZoneResolver zones;
+  private final int ddlVersion;
+  private final List<Projection> scans = new ArrayList<>();
+  private final List<Join> joins = new ArrayList<>();
+  private final Set<String> zoneNames = new HashSet<>();
+  private boolean hasZoneColumn;
+
+  /** {@code tables} includes those that the plan scans. */
+  PlanBinder(List<Table> tables, ZoneResolver zones, int ddlVersion) {
+    this.tables = tables;
+    this.zones = zones;
+    this.ddlVersion = ddlVersion;
+  }
+
+  View bindView(int id, String name, ViewPlan plan, String sql, Supplier<ViewFormula> formula) {
+    Rows rows = bindSource(plan.source());
+    ExpressionCompiler compiler = new ExpressionCompiler(rows.scope(), zones, ddlVersion);
+    Aggregation aggregation =
+        new AggregationCompiler(compiler)
+            .compileAggregation(
+                rows.table(),
+                plan.filter().expression(),
+                plan.outputs().stream()
+                    .map(out -> new ViewStatement.Output(out.value().expression(), out.name()))
+                    .toList());
+    addProjection(rows, aggregation.projection(), compiler);
+    View.Query query =
+        new View.Query(
+            sql,
+            formula,
+            new View.ZoneUsage(Set.copyOf(zoneNames), hasZoneColumn),
+            List.copyOf(scans),
+            List.copyOf(joins),
+            aggregation,
+            plan.isolatingDimensions());
+    return new View(id, name, query, plan.shardDimensionIndex(), plan.unitDimensionIndex(), true);
+  }
+
+  private Rows bindSource(ViewPlan.Source source) {
+    return switch (source) {
+      case ViewPlan.Scan(int tableId) -> {
+        Table table = tables.stream().filter(t -> t.id() == tableId).findFirst().orElseThrow();
+        Scope scope = new Scope(List.of(Scope.Input.ofTable(table.name(), table, Set.of())));
+        yield new Rows(table, scope, List.of());
+      }
+      case ViewPlan.Join join -> {
+        ArrangedRows left = bindInput(join, join.left(), "left");
+        ArrangedRows right = bindInput(join, join.right(), "right");
+        Scope scope = new Scope(List.of(left.columns(), right.columns()));
+        yield new Rows(
+            Table.describeRows(scope), scope, List.of(left.arrangement(), right.arrangement()));
+      }
+    };
+  }
+
+  private ArrangedRows bindInput(ViewPlan.Join join, ViewPlan.Input input, String qualifier) {
+    Rows rows = bindSource(input.source());
+    ExpressionCompiler compiler = new ExpressionCompiler(rows.scope(), zones, ddlVersion);
+    Evaluator filter = compiler.compileCondition(input.filter().expression()).evaluator();
+    List<TypedExpression> values =
+        input.columns().stream().map(value -> compiler.compileValue(value.expression())).toList();
+    List<Column> columns =
+        IntStream.range(0, values.size())
+            .mapToObj(i -> new Column("c" + i, values.get(i).type(), values.get(i).nullable()))
+            .toList();
+    Arrangement arrangement =
+        new Arrangement(input.arrangementId(), join.computeStage(), join.keyColumnCount(), columns);
+    addProjection(
+        rows,
+        new Projection(
+            rows.table(),
+            compiler.listReadColumns(),
+            filter,
+            columns,
+            values,
+            List.of(),
+            arrangement),
+        compiler);
+    return new ArrangedRows(
+        arrangement,
+        new Scope.Input(
+            qualifier,
+            columns,
+            values.stream().map(value -> compiler.padding.findType(value.formula())).toList(),
+            values.stream().map(TypedExpression::bucketWidth).toList(),
+            Set.of()));
+  }
+
+  private void addProjection(Rows rows, Projection projection, ExpressionCompiler compiler) {
+    if (rows.inputs().isEmpty()) {
+      scans.add(projection);
+    } else {
+      joins.add(new Join(rows.inputs().getFirst(), rows.inputs().getLast(), projection));
+    }
+    zoneNames.addAll(compiler.getZoneUsage().names());
+    hasZoneColumn |= compiler.getZoneUsage().hasColumn();
+  }
+}
