@@ -146,8 +146,8 @@ class SchemaDefinitionTest {
           SELECT k, SUM(v) FILTER (WHERE v) a FROM t GROUP BY 1 | expected a BOOLEAN
           SELECT k, SUM(v) OVER () a FROM t GROUP BY 1 | OVER
           SELECT DISTINCT k, SUM(v) a FROM t GROUP BY 1 | DISTINCT
-          SELECT k, SUM(v) a FROM t JOIN t u ON true GROUP BY 1 | JOIN
-          SELECT k, SUM(v) a FROM t, t u GROUP BY 1 | t u
+          SELECT t.k, SUM(u.v) a FROM t JOIN t u ON true GROUP BY 1 | cross join
+          SELECT t.k, SUM(u.v) a FROM t, t u GROUP BY 1 | cross join
           SELECT k, SUM(v) a FROM t u(v, k) GROUP BY 1 | (v, k)
           SELECT k, SUM(v) a FROM t TABLESAMPLE SYSTEM (1) GROUP BY 1 | TABLESAMPLE
           SELECT k, SUM(v) a FROM t GROUP BY 1 HAVING SUM(v) > 1 | HAVING

@@ -27,8 +27,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Compares random views with DuckDB. Over the rows that {@link Projection#evaluate} accepts, DuckDB must
- * raise no error and give the same types, groups and sums. For a longer run, set the system
+ * Compares random views with DuckDB. Over the rows that {@link Projection#evaluate} accepts, DuckDB
+ * must raise no error and give the same types, groups and sums. For a longer run, set the system
  * properties {@code differential.seed} and {@code differential.views}.
  */
 class ViewDifferentialTest {

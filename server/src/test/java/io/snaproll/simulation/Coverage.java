@@ -56,7 +56,16 @@ enum Coverage {
   ERASURE_OF_QUEUED_PART,
   ERASURE_FROM_EVENT_FILE,
   ERASURE_FROM_CHANGE_LOG,
-  ERASURE_FROM_ROLLUPS;
+  ERASURE_FROM_ROLLUPS,
+  ANSWER_FROM_JOIN,
+  ANSWER_FROM_BACKFILLED_JOIN,
+  ANSWER_FROM_THREE_JOINS,
+  JOIN_AT_REBUILT_SNAPSHOT;
+
+  /** Returns the paths that only the runs with joins reach. */
+  static EnumSet<Coverage> listJoinPaths() {
+    return EnumSet.range(ANSWER_FROM_JOIN, JOIN_AT_REBUILT_SNAPSHOT);
+  }
 
   /** Returns the paths that only the runs with erasures reach. */
   static EnumSet<Coverage> listErasurePaths() {

@@ -1,11 +1,13 @@
 package io.snaproll.simulation;
 
 import io.snaproll.lake.Erasure;
+import io.snaproll.lake.LakeConfig;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
+import io.snaproll.schema.ViewFormula;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -42,6 +44,16 @@ final class EventModel {
       SchemaDefinition.capture(formatTableDdl("orders") + formatTableDdl("refunds"));
   static final Schema SCHEMA = DEFINITION.compile();
 
+  /** Like {@link #DEFINITION}, but both views join a further table to theirs. */
+  static final SchemaDefinition JOINED_DEFINITION =
+      SchemaDefinition.capture(
+          (formatTableDdl("orders") + formatTableDdl("refunds"))
+                  .replaceAll("CREATE MATERIALIZED[^;]*;", "")
+              + new ViewModel("orders_daily", 0, 0, 1).formatDdl("orders")
+              + new ViewModel("refunds_daily", 1, 0, 1).formatDdl("refunds"));
+
+  private static final Schema JOINED_SCHEMA = JOINED_DEFINITION.compile();
+
   /**
    * One row of a request. A delete has 0 in every column but {@code id} and {@code version}. {@code
    * bonus} is the column that a schema change adds; 0 stands for NULL.
@@ -66,30 +78,61 @@ final class EventModel {
 
   /**
    * A view that sums {@code cents + bonusFactor * bonus} over the rows whose cents are not
-   * negative.
+   * negative. Each of {@code joinCount} further tables, orders and refunds in turn, has the parent
+   * of the previous row: the one whose id is that row's {@code seller_id}, unless it is of the
+   * first row's day. The last parent's {@code seller_id} is the group's.
    */
-  record ViewModel(String name, int tableId, long bonusFactor) {
+  record ViewModel(String name, int tableId, long bonusFactor, int joinCount) {
+    ViewModel(String name, int tableId, long bonusFactor) {
+      this(name, tableId, bonusFactor, 0);
+    }
 
     /** Returns the model of a view that {@link #formatDdl} or the first schema defined. */
     static ViewModel of(View view) {
       Matcher factor = Pattern.compile("(\\d+) \\* COALESCE").matcher(view.selectSql());
+      List<ViewFormula.Input> inputs = view.formula().inputs();
       return new ViewModel(
           view.name(),
-          view.tables().getFirst().id(),
-          factor.find() ? Long.parseLong(factor.group(1)) : 0);
+          inputs.getFirst().table().id(),
+          factor.find() ? Long.parseLong(factor.group(1)) : 0,
+          inputs.size() - 1);
     }
 
     String formatDdl(String tableName) {
+      StringBuilder joins = new StringBuilder();
+      for (int i = 1; i <= joinCount; i++) {
+        joins.append(
+            " JOIN %s t%2$d ON t%2$d.id = t%3$d.seller_id AND t%2$d.day <> t0.day"
+                .formatted(getParentTableId(i) == 0 ? "orders" : "refunds", i, i - 1));
+      }
       return
 """
 CREATE MATERIALIZED VIEW %s WITH (shard_column = 'seller_id') AS
-SELECT seller_id, day, COUNT(*) AS row_count, SUM(cents%s) AS total_cents
-FROM %s WHERE cents >= 0 GROUP BY 1, 2;
+SELECT t%d.seller_id, t0.day, COUNT(*) AS row_count, SUM(t0.cents%s) AS total_cents
+FROM %s t0%s WHERE t0.cents >= 0 GROUP BY 1, 2;
 """
           .formatted(
               name,
-              bonusFactor == 0 ? "" : " + %d * COALESCE(bonus, 0)".formatted(bonusFactor),
-              tableName);
+              joinCount,
+              bonusFactor == 0 ? "" : " + %d * COALESCE(t0.bonus, 0)".formatted(bonusFactor),
+              tableName,
+              joins);
+    }
+
+    /** Returns the last parent of {@code row}, itself without a join, or null if one is missing. */
+    Event findLastParent(Event row, Map<List<Long>, Event> winnersByKey) {
+      Event current = row;
+      for (int i = 1; i <= joinCount; i++) {
+        current = winnersByKey.get(List.of((long) getParentTableId(i), current.sellerId()));
+        if (current == null || current.deleted() || current.day() == row.day()) {
+          return null;
+        }
+      }
+      return current;
+    }
+
+    private static int getParentTableId(int joinNumber) {
+      return (joinNumber + 1) % 2;
     }
 
     /** Throws ArithmeticException where the view overflows. */
@@ -119,23 +162,29 @@ FROM %s WHERE cents >= 0 GROUP BY 1, 2;
 
   private EventModel() {}
 
+  static Schema getSchema(LakeConfig config) {
+    return config.schema().equals(DEFINITION) ? SCHEMA : JOINED_SCHEMA;
+  }
+
   /** Returns the JSON rows that answer {@code question} after {@code events}, in event order. */
   static String recompute(List<Event> events, ViewModel view, Question question) {
-    Map<Long, Event> winnersById = new HashMap<>();
+    Map<List<Long>, Event> winnersByKey = new HashMap<>();
     for (Event event : events) {
-      if (event.tableId() == view.tableId()) {
-        winnersById.merge(event.id(), event, EventModel::chooseWinner);
-      }
+      winnersByKey.merge(
+          List.of((long) event.tableId(), event.id()), event, EventModel::chooseWinner);
     }
     Map<Group, long[]> sumsByGroup =
         new TreeMap<>(Comparator.comparingLong(Group::sellerId).thenComparingLong(Group::day));
-    for (Event row : winnersById.values()) {
-      if (!row.deleted()
+    for (Event row : winnersByKey.values()) {
+      Event parent = view.findLastParent(row, winnersByKey);
+      if (row.tableId() == view.tableId()
+          && !row.deleted()
           && row.cents() >= 0
-          && (question.sellerId() == null || question.sellerId() == row.sellerId())) {
+          && parent != null
+          && (question.sellerId() == null || question.sellerId() == parent.sellerId())) {
         Group group =
             new Group(
-                question.groupsBySeller() ? row.sellerId() : 0,
+                question.groupsBySeller() ? parent.sellerId() : 0,
                 question.groupsByDay() ? row.day() : 0);
         long[] sums = sumsByGroup.computeIfAbsent(group, _ -> new long[2]);
         sums[0]++;

@@ -60,7 +60,7 @@ final class History implements Storage.Listener {
   History(Scheduler scheduler, Scenario scenario, Storage storage, CommitListener commitListener) {
     this.scheduler = scheduler;
     this.commitListener = commitListener;
-    lake = new Lake(storage, scenario.config(), EventModel.SCHEMA);
+    lake = new Lake(storage, scenario.config(), EventModel.getSchema(scenario.config()));
     try {
       state = new CommitLog(lake).loadLatestState();
     } catch (IOException e) {

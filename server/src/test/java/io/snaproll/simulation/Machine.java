@@ -333,7 +333,7 @@ final class Machine {
     Member self = new Member(nodeId, started.nextRandomLong(), nodeId, port, roles, false, region);
     SimulatedStore store =
         new SimulatedStore(scheduler, scenario, storage, started, this::interceptStore);
-    Lake lake = new Lake(store, scenario.config(), EventModel.SCHEMA);
+    Lake lake = new Lake(store, scenario.config(), EventModel.getSchema(scenario.config()));
     Transport transport = simulation.network.connect(self, started);
     try {
       Cluster cluster = new Cluster(started, transport, lake, self);

@@ -200,6 +200,9 @@ final class ReadClients {
       String expected =
           EventModel.recompute(
               history.listEvents(snapshotId), EventModel.ViewModel.of(view), question);
+      if (!view.joins().isEmpty() && !expected.equals("[]")) {
+        countJoinPaths(view, readyId > 0, history.wasRebuilt(snapshotId));
+      }
       scheduler.check(
           actual.equals(expected),
           "%s answered %s at snapshot %d with %s, expected %s",
@@ -215,6 +218,19 @@ final class ReadClients {
         nodeId,
         snapshotId);
     checkStaleness(nodeId, request, sendMicros, answer);
+  }
+
+  private void countJoinPaths(View view, boolean wasBackfilled, boolean wasRebuilt) {
+    scheduler.count(Coverage.ANSWER_FROM_JOIN);
+    if (wasBackfilled) {
+      scheduler.count(Coverage.ANSWER_FROM_BACKFILLED_JOIN);
+    }
+    if (view.joins().size() == 3) {
+      scheduler.count(Coverage.ANSWER_FROM_THREE_JOINS);
+    }
+    if (wasRebuilt) {
+      scheduler.count(Coverage.JOIN_AT_REBUILT_SNAPSHOT);
+    }
   }
 
   private void checkStaleness(String nodeId, Request request, long sendMicros, Answer answer) {

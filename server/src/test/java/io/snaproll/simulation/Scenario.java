@@ -6,6 +6,7 @@ import static io.snaproll.simulation.Scheduler.SECOND;
 import com.google.common.math.LongMath;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.node.MaintenanceSchedule;
+import io.snaproll.schema.SchemaDefinition;
 import java.time.Instant;
 import java.util.List;
 
@@ -37,11 +38,15 @@ record Scenario(
   private static final long MIDNIGHT_MILLIS = Instant.parse("2027-01-06T00:00:00Z").toEpochMilli();
 
   static Scenario draw(Scheduler scheduler) {
+    return draw(scheduler, EventModel.DEFINITION);
+  }
+
+  static Scenario draw(Scheduler scheduler, SchemaDefinition definition) {
     LakeConfig config =
         new LakeConfig(
             "simulation",
             MIDNIGHT_MILLIS - scheduler.random().nextLong(120_000),
-            EventModel.DEFINITION,
+            definition,
             scheduler.drawElement(List.of(1, 2, 3, 5, 8)),
             scheduler.drawElement(List.of(1, 2, LakeConfig.ALL_REPLICAS)),
             scheduler.drawElement(List.of(1, 2, 4)),

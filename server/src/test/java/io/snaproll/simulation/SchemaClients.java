@@ -24,10 +24,16 @@ final class SchemaClients {
 
   private final Simulation simulation;
   private final Scheduler scheduler;
+  private boolean drawsJoins;
 
   SchemaClients(Simulation simulation) {
     this.simulation = simulation;
     scheduler = simulation.scheduler;
+  }
+
+  /** Lets each later view have up to three joins. */
+  void enableJoins() {
+    drawsJoins = true;
   }
 
   /** Returns a view's name, which may belong to no view at the moment. */
@@ -114,10 +120,11 @@ final class SchemaClients {
   }
 
   private String drawViewDdl(String name, Table table, long bonusFactor, boolean hasEmail) {
-    String ddl = new ViewModel(name, table.id(), bonusFactor).formatDdl(table.name());
+    int joinCount = drawsJoins ? scheduler.random().nextInt(4) : 0;
+    String ddl = new ViewModel(name, table.id(), bonusFactor, joinCount).formatDdl(table.name());
     // No question groups by email, so the answers stay the same.
     return hasEmail && scheduler.drawChance(0.5)
-        ? ddl.replace("day, COUNT", "day, email, COUNT").replace("BY 1, 2", "BY 1, 2, 3")
+        ? ddl.replace("day, COUNT", "day, t0.email, COUNT").replace("BY 1, 2", "BY 1, 2, 3")
         : ddl;
   }
 

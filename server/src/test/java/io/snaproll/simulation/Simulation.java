@@ -73,10 +73,39 @@ final class Simulation implements AutoCloseable {
     Scheduler scheduler = new Scheduler(seed, printsTrace);
     try (Simulation simulation =
         new Simulation(scheduler, Scenario.draw(scheduler).scaleForErasures())) {
-      scheduler.schedule(Scheduler.SECOND, simulation.erasures::sendRequest);
-      simulation.repeatDuringFaults(ERASURE_INTERVAL_MICROS, simulation.erasures::sendRequest);
+      simulation.startErasures();
       return simulation.run();
     }
+  }
+
+  /**
+   * Like {@link #run(long, boolean)}, with views over several tables. A third of the runs get their
+   * first operator buckets from a schema change, and a quarter have erasures.
+   */
+  static Result runWithJoins(long seed, boolean printsTrace) {
+    Scheduler scheduler = new Scheduler(seed, printsTrace);
+    boolean startsWithJoins = scheduler.drawChance(0.67);
+    boolean hasErasures = scheduler.drawChance(0.25);
+    Scenario scenario =
+        Scenario.draw(
+            scheduler, startsWithJoins ? EventModel.JOINED_DEFINITION : EventModel.DEFINITION);
+    try (Simulation simulation =
+        new Simulation(scheduler, hasErasures ? scenario.scaleForErasures() : scenario)) {
+      simulation.schemas.enableJoins();
+      if (!startsWithJoins) {
+        simulation.repeatDuringFaults(
+            SCHEMA_CHANGE_INTERVAL_MICROS, simulation.schemas::sendChange);
+      }
+      if (hasErasures) {
+        simulation.startErasures();
+      }
+      return simulation.run();
+    }
+  }
+
+  private void startErasures() {
+    scheduler.schedule(Scheduler.SECOND, erasures::sendRequest);
+    repeatDuringFaults(ERASURE_INTERVAL_MICROS, erasures::sendRequest);
   }
 
   /** Closes and deletes the files of the key indexes. */

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SimulationTest {
   private static final String DEFAULT_SEEDS = "1..300";
   private static final String DEFAULT_ERASURE_SEEDS = "1..64";
+  private static final String DEFAULT_JOIN_SEEDS = "1..150";
 
   @Test
   void keepsPromises() {
@@ -21,7 +22,9 @@ class SimulationTest {
     assertThat(runner.formatFailures()).isEmpty();
     if (range.equals(DEFAULT_SEEDS)) {
       assertThat(runner.getSeedCounts())
-          .containsOnlyKeys(EnumSet.complementOf(Coverage.listErasurePaths()));
+          .containsOnlyKeys(
+              Sets.difference(
+                  EnumSet.complementOf(Coverage.listErasurePaths()), Coverage.listJoinPaths()));
       assertThat(runner.getOverlappingPairs())
           .containsAll(
               Sets.filter(
@@ -50,6 +53,18 @@ class SimulationTest {
                   MechanismOverlaps.listAllPairs(),
                   pair ->
                       pair.contains(Mechanism.ERASURE) && !pair.contains(Mechanism.TAG_REBUILD)));
+    }
+  }
+
+  @Test
+  void keepsPromisesWithJoins() {
+    String range = System.getProperty(SeedRunner.SEEDS_PROPERTY, DEFAULT_JOIN_SEEDS);
+    SeedRunner runner = SeedRunner.run("keepsPromisesWithJoins", Simulation::runWithJoins, range);
+
+    assertThat(runner.formatFailures()).isEmpty();
+    if (range.equals(DEFAULT_JOIN_SEEDS)) {
+      assertThat(runner.getSeedCounts())
+          .containsKeys(Coverage.listJoinPaths().toArray(Coverage[]::new));
     }
   }
 
