@@ -26,7 +26,8 @@ About twenty classes were over half of that sum. The longest were `DebeziumRepla
 | run, without earlier build output | load | elapsed | user CPU |
 | --- | --- | --- | --- |
 | `--quick`: 2,415 tests, with `bench` | 45 to 66 | 238 s | 2,482 s, or 78 s of each core |
-| Its Error Prone stage, the longest serial chain, in three runs | 27 to 103 | 123, 232 and 135 s | 312 to 324 s |
+| `--quick`: 2,627 tests, without `bench` | 58 to 126 | 265 s | 2,416 s |
+| The Error Prone stage, the longest serial chain, in five runs | 27 to 126 | 87 to 238 s | 270 to 324 s |
 | The `build` stage | about 40 | 64 s | 245 s |
 | The `unit` stage with every class, and with `bench` | 90 to 170 | 454 s | 3,748 s |
 
