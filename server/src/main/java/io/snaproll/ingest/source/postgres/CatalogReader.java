@@ -82,7 +82,7 @@ final class CatalogReader {
       SELECT root, inhrelid, links || ' ' || i.xmin, i.xmax
       FROM tree JOIN pg_inherits i ON inhparent = member AND NOT inhdetachpending)
     SELECT root, member, format('%%I.%%I', n.nspname, c.relname), c.relkind, c.relpersistence,
-      c.relfilenode, links, r.oid, writer
+      c.relfilenode, links, r.oid, writer, c.relam = (SELECT oid FROM pg_am WHERE amname = 'heap')
     FROM tree JOIN pg_class c ON c.oid = member JOIN pg_namespace n ON n.oid = c.relnamespace
       LEFT JOIN pg_publication_rel r ON r.prrelid = member
         AND r.prpubid = (SELECT oid FROM pg_publication WHERE pubname = '%3$s');
@@ -177,9 +177,9 @@ final class CatalogReader {
       if (member.getText(3).equals("p")) {
         continue;
       }
-      if (!member.getText(3).equals("r")) {
+      if (!member.getText(3).equals("r") || !member.getBoolean(9)) {
         throw new SourceStoppedException(
-            "%s is not a table, so the log does not show its changes".formatted(name));
+            "%s is not an ordinary table, so the log does not show its changes".formatted(name));
       }
       if (!member.getText(4).equals("p")) {
         throw new SourceStoppedException(

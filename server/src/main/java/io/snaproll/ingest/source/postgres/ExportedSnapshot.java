@@ -141,7 +141,7 @@ final class ExportedSnapshot implements SourceSnapshot {
     }
 
     @Override
-    public void copyRows(Consumer<SourceRow> consumer) throws SQLException {
+    public void copyRows(Consumer<SourceRow> consumer) throws IOException, SQLException {
       try (Session session = importSnapshot()) {
         session.execute("SET enable_seqscan = off");
         String condition =

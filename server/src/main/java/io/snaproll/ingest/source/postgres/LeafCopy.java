@@ -3,6 +3,7 @@ package io.snaproll.ingest.source.postgres;
 import static java.util.stream.Collectors.joining;
 
 import io.snaproll.ingest.source.SourceRow;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.function.Consumer;
 import org.postgresql.copy.CopyOut;
@@ -18,7 +19,7 @@ final class LeafCopy {
       Catalog.Leaf leaf,
       String condition,
       Consumer<SourceRow> consumer)
-      throws SQLException {
+      throws IOException, SQLException {
     String columnNames =
         table.columns().stream().map(c -> Session.quoteIdentifier(c.name())).collect(joining(", "));
     int[] indexes = table.columns().stream().mapToInt(Catalog.Column::index).toArray();
@@ -29,7 +30,8 @@ final class LeafCopy {
             .copyOut(
                 "COPY (SELECT %s FROM ONLY %s WHERE %s) TO STDOUT"
                     .formatted(columnNames, leaf.quotedName(), condition));
-    for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
+    CopyReader reader = session.createReader(copy);
+    for (byte[] line = reader.readMessage(); line != null; line = reader.readMessage()) {
       parseLine(line, indexes, row);
       consumer.accept(row);
     }

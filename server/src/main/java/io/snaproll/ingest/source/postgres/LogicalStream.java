@@ -195,7 +195,8 @@ final class LogicalStream implements ChangeStream {
     }
   }
 
-  private boolean prepareChange(int oid, Commit commit, ChangeSink sink) throws SQLException {
+  private boolean prepareChange(int oid, Commit commit, ChangeSink sink)
+      throws IOException, SQLException {
     return state != State.UNPROVEN
         && (partitionCopy == null
             || partitionCopy.prepareChange(oid, commit.transactionId(), sink));
@@ -220,7 +221,8 @@ final class LogicalStream implements ChangeStream {
     }
   }
 
-  private void readLogicalMessage(ByteBuffer message, ChangeSink sink) throws SQLException {
+  private void readLogicalMessage(ByteBuffer message, ChangeSink sink)
+      throws IOException, SQLException {
     message.position(message.position() + 1 + Long.BYTES);
     RelationDecoder.readString(message);
     message.position(message.position() + Integer.BYTES);

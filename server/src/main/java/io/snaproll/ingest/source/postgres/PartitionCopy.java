@@ -71,7 +71,8 @@ final class PartitionCopy implements AutoCloseable {
    * Returns whether the log's change is needed, and then passes the rows that it applies to first.
    * The rows come no earlier, because a key may be deleted from another partition until then.
    */
-  boolean prepareChange(int leafOid, int transactionId, ChangeSink sink) throws SQLException {
+  boolean prepareChange(int leafOid, int transactionId, ChangeSink sink)
+      throws IOException, SQLException {
     if (!leafOids.contains(leafOid)) {
       return true;
     }
@@ -82,13 +83,13 @@ final class PartitionCopy implements AutoCloseable {
     return true;
   }
 
-  void copyRemainingLeaves(ChangeSink sink) throws SQLException {
+  void copyRemainingLeaves(ChangeSink sink) throws IOException, SQLException {
     for (int leafOid : leafOids) {
       copyLeaf(leafOid, sink);
     }
   }
 
-  private void copyLeaf(int leafOid, ChangeSink sink) throws SQLException {
+  private void copyLeaf(int leafOid, ChangeSink sink) throws IOException, SQLException {
     if (!uncopiedOids.remove(leafOid)) {
       return;
     }

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
+import org.postgresql.copy.CopyOut;
+import org.postgresql.core.BaseConnection;
 
 /** One connection, whose results are text. One thread uses it, and any thread may close it. */
 final class Session implements AutoCloseable {
@@ -62,6 +64,10 @@ final class Session implements AutoCloseable {
 
   CopyManager getCopyManager() throws SQLException {
     return connection.unwrap(PGConnection.class).getCopyAPI();
+  }
+
+  CopyReader createReader(CopyOut copy) throws SQLException {
+    return new CopyReader(connection.unwrap(BaseConnection.class), copy);
   }
 
   void setTimeout(int timeoutMillis) throws SQLException {

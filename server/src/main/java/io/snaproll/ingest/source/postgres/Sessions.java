@@ -29,6 +29,7 @@ final class Sessions implements AutoCloseable {
         ('wal_sender_timeout', '20s'), ('tcp_keepalives_idle', '60'),
         ('synchronous_commit', 'local'), ('default_transaction_read_only', 'off'),
         ('default_transaction_isolation', 'read committed'), ('jit', 'off'),
+        ('quote_all_identifiers', 'off'),
         ('max_parallel_workers_per_gather', '0')) AS expected (name, value) USING (name)
       """;
 

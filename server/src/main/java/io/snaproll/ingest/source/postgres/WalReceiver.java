@@ -3,6 +3,7 @@ package io.snaproll.ingest.source.postgres;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.snaproll.ingest.source.SourceStoppedException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
@@ -34,6 +35,7 @@ final class WalReceiver implements AutoCloseable {
 
   private final Session session;
   private final CopyDual copy;
+  private final CopyReader reader;
   private final Thread thread;
   private final BlockingQueue<byte[]> queue = new LinkedBlockingQueue<>();
   private final Semaphore freeBytes = new Semaphore(QUEUE_BYTES);
@@ -47,6 +49,7 @@ final class WalReceiver implements AutoCloseable {
   WalReceiver(Session session, String command, String threadName) throws SQLException {
     this.session = session;
     copy = session.getCopyManager().copyDual(command);
+    reader = session.createReader(copy);
     thread = Thread.ofPlatform().daemon().name(threadName).start(this::receiveMessages);
   }
 
@@ -68,6 +71,9 @@ final class WalReceiver implements AutoCloseable {
     }
     if (drainedMessages.getFirst().length == 0) {
       Exception cause = failure;
+      if (cause instanceof SourceStoppedException stop) {
+        throw stop;
+      }
       throw new IOException(
           "the replication connection ended" + (cause == null ? "" : ": " + cause.getMessage()),
           cause);
@@ -88,7 +94,7 @@ final class WalReceiver implements AutoCloseable {
     long receivedLsn = 0;
     long statusNanos = System.nanoTime();
     try {
-      for (byte[] message = copy.readFromCopy(); message != null; message = copy.readFromCopy()) {
+      for (byte[] message = reader.readMessage(); message != null; message = reader.readMessage()) {
         receivedLsn = Math.max(receivedLsn, ByteBuffer.wrap(message).getLong(1));
         if ((message[0] == KEEPALIVE && message[KEEPALIVE_REPLY_OFFSET] != 0)
             || System.nanoTime() - statusNanos > STATUS_INTERVAL_NANOS) {
@@ -100,7 +106,7 @@ final class WalReceiver implements AutoCloseable {
         }
         queue.add(message);
       }
-    } catch (SQLException | InterruptedException | RuntimeException e) {
+    } catch (IOException | SQLException | InterruptedException | RuntimeException e) {
       failure = e;
     } finally {
       queue.add(END_OF_STREAM);
