@@ -32,6 +32,9 @@ public final class Cluster implements Deployment {
       javaOptions.addAll(settings.javaOptions());
       List<Object> arguments = new ArrayList<>(List.of("--lake", lakeUri));
       arguments.addAll(builder.nodeArguments);
+      if (settings.roles().contains("ingest")) {
+        arguments.addAll(builder.ingestArguments);
+      }
       if (builder.secretFile != null) {
         arguments.addAll(List.of("--secret-file", builder.secretFile));
       }
@@ -151,6 +154,7 @@ public final class Cluster implements Deployment {
     private final List<String> javaOptions = new ArrayList<>(Launcher.SMALL_JVM_OPTIONS);
     private final List<Object> initArguments = new ArrayList<>(List.of("init"));
     private final List<Object> nodeArguments = new ArrayList<>();
+    private final List<Object> ingestArguments = new ArrayList<>();
     private Path schemaFile = Launcher.MARKETPLACE_SCHEMA;
     private String replicas = "all";
     private Duration retention = Duration.ofSeconds(60);
@@ -223,6 +227,12 @@ public final class Cluster implements Deployment {
 
     public Builder addNodeArguments(Object... arguments) {
       nodeArguments.addAll(List.of(arguments));
+      return this;
+    }
+
+    /** Adds arguments for the nodes that have the ingest role. */
+    public Builder addIngestArguments(Object... arguments) {
+      ingestArguments.addAll(List.of(arguments));
       return this;
     }
 

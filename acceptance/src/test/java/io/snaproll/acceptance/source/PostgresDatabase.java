@@ -59,7 +59,7 @@ public final class PostgresDatabase extends SourceDatabase {
   }
 
   /** Readers do not wait for this standby unless {@code synchronized_standby_slots} names it. */
-  void startStandby() {
+  void startStandby(String... options) {
     runCommand(
         buildCommand(
             "pg_basebackup",
@@ -70,7 +70,7 @@ public final class PostgresDatabase extends SourceDatabase {
             "--slot=standby",
             "--checkpoint=fast",
             "--no-sync"));
-    startPostgres(REPLICA);
+    startPostgres(REPLICA, options);
   }
 
   void changeSetting(String name, String value) {
@@ -93,8 +93,8 @@ public final class PostgresDatabase extends SourceDatabase {
         });
   }
 
-  private void startPostgres(int serverIndex) {
-    startServer(
+  private void startPostgres(int serverIndex, String... options) {
+    List<String> command =
         buildCommand(
             "postgres",
             serverIndex,
@@ -112,7 +112,9 @@ public final class PostgresDatabase extends SourceDatabase {
             "--sync_replication_slots=on",
             "--wal_retrieve_retry_interval=200ms",
             "--log_min_messages=fatal",
-            "--log_min_error_statement=fatal"));
+            "--log_min_error_statement=fatal");
+    command.addAll(List.of(options));
+    startServer(command);
   }
 
   private List<String> buildCommand(String program, int serverIndex, String... arguments) {

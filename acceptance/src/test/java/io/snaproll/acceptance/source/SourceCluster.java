@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
@@ -41,11 +42,16 @@ final class SourceCluster implements AutoCloseable {
     proxy = new DatabaseProxy(database);
     Path connectionFile = database.directory.resolve("shop_db.properties");
     Files.writeString(connectionFile, database.formatConnectionFile(proxy.getPort()));
-    cluster =
-        builder
-            .setRetention(Duration.ofMinutes(15))
-            .addNodeArguments("--connection", "shop_db=" + connectionFile)
-            .startCluster();
+    try {
+      cluster =
+          builder
+              .setRetention(Duration.ofMinutes(15))
+              .addIngestArguments("--connection", "shop_db=" + connectionFile)
+              .startCluster();
+    } catch (RuntimeException e) {
+      proxy.close();
+      throw e;
+    }
   }
 
   Cluster getCluster() {
@@ -67,14 +73,16 @@ final class SourceCluster implements AutoCloseable {
    * @param columns definitions, separated by a comma and a space
    */
   static String formatTable(String name, String columns) {
-    String columnNames =
-        columns.replaceAll(", PRIMARY KEY.*", "").replaceAll("(\\w+) .*?(, |$)", "$1$2");
     return """
     CREATE TABLE %1$s (version BIGINT NOT NULL, %2$s) WITH (version_column = 'version');
     CREATE MATERIALIZED VIEW %1$s_rows AS
       SELECT %3$s, COUNT(*) AS row_count FROM %1$s GROUP BY %3$s;
     """
-        .formatted(name, columns, columnNames);
+        .formatted(name, columns, listColumnNames(columns));
+  }
+
+  static String listColumnNames(String columns) {
+    return columns.replaceAll(", PRIMARY KEY.*", "").replaceAll("(\\w+) .*?(, |$)", "$1$2");
   }
 
   /** Returns a statement, without its semicolon, that maps {@code shop.NAME} to each NAME. */
@@ -178,7 +186,7 @@ final class SourceCluster implements AutoCloseable {
   /** Waits until two values are equal, and fails at once if the source stops. */
   <T> void waitUnlessStopped(String sourceName, Supplier<T> actual, Supplier<T> expected) {
     long deadlineMillis = getMonotonicMillis() + TIMEOUT.toMillis();
-    while (!actual.get().equals(expected.get())) {
+    while (!Objects.equals(actual.get(), expected.get())) {
       JsonNode status = fetchStatus(sourceName);
       assertThat(status.path("state").asString()).as("%s", status).isNotEqualTo("stopped");
       if (getMonotonicMillis() > deadlineMillis) {

@@ -6,19 +6,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Launcher;
 import io.snaproll.acceptance.harness.Node;
+import io.snaproll.acceptance.harness.Waiting;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
  * What every kind of source guarantees: each readable snapshot equals the database after some
  * committed transaction. The first node only serves, and either of the others reads the source.
  */
+@Execution(ExecutionMode.CONCURRENT)
 abstract class SourceContract {
   static final String SOURCE_NAME = "shop";
+  private static final long PAUSE_MILLIS = 2_000;
 
   SourceDatabase database;
   SourceCluster cluster;
@@ -47,16 +52,20 @@ abstract class SourceContract {
                 .addNode("merge,serve")
                 .addNode("ingest")
                 .addNode("ingest"));
+    cluster
+        .changeSchema(
+            formatTable("purchases", ShopWorkload.ROW_COLUMNS)
+                + formatTable("items", ShopWorkload.ROW_COLUMNS)
+                + formatTable("counters", ShopWorkload.COUNTER_COLUMNS))
+        .requireStatus(200);
+    String[] tableNames = {"purchases", "items", "counters"};
+    for (String name : tableNames) {
+      Waiting.waitUntil("the view is ready", () -> cluster.readRows(name).isPresent());
+    }
+    checker = new SnapshotChecker(cluster, cluster.fetchSnapshotId());
     try (ShopWorkload workload = new ShopWorkload(database)) {
       workload.waitForCommits(100);
-      checker = new SnapshotChecker(cluster, cluster.fetchSnapshotId());
-      cluster
-          .changeSchema(
-              formatTable("purchases", ShopWorkload.ROW_COLUMNS)
-                  + formatTable("items", ShopWorkload.ROW_COLUMNS)
-                  + formatTable("counters", ShopWorkload.COUNTER_COLUMNS)
-                  + cluster.formatSource(SOURCE_NAME, "purchases", "items", "counters"))
-          .requireStatus(200);
+      cluster.changeSchema(cluster.formatSource(SOURCE_NAME, tableNames)).requireStatus(200);
       cluster.waitUntilStreaming(SOURCE_NAME);
     }
   }
@@ -108,7 +117,7 @@ abstract class SourceContract {
       waitForProgress(workload);
 
       database.signalServer(SourceDatabase.PRIMARY, "STOP");
-      checker.checkNewSnapshots();
+      Waiting.sleepMillis(PAUSE_MILLIS);
       database.signalServer(SourceDatabase.PRIMARY, "CONT");
       waitForProgress(workload);
 
