@@ -53,7 +53,8 @@ public final class Cluster {
             writeMonitor.createMonitoredStore(),
             openedLake.config(),
             openedLake.catalog(),
-            openedLake.smallFileCache());
+            openedLake.smallFileCache(),
+            openedLake.thresholds());
     transport = new SameStoreTransport(environment, network, lake.store(), self);
     this.self = self;
     memory = new MemoryAccount(environment.heapBytes());

@@ -12,4 +12,7 @@ public interface PageStore {
   List<byte[]> getAll(List<byte[]> keys) throws IOException;
 
   void put(byte[] key, byte[] value);
+
+  /** Returns the mean size that pages should have. It is part of the lake format. */
+  int pageBytes();
 }

@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * One thread uses an instance.
  */
 final class RowTree {
-  /** The mean size of a page. Like the hash, it is part of the lake format. */
-  private static final int TARGET_PAGE_BYTES = 512;
-
   private static final int ROW_OVERHEAD_BYTES = 2;
   private static final Hasher64 HASHER = Hashing.xxh3_64();
   private static final Comparator<WeightedRow> ORDER =
@@ -146,7 +143,7 @@ final class RowTree {
   /** A long row is more likely to bound a page, so that pages have similar sizes. */
   private int computeLevel(byte[] row) {
     long hash = HASHER.hashStream().putBytes(rootKey).putBytes(row).getAsLong() >>> 1;
-    int fanOut = Math.max(2, TARGET_PAGE_BYTES / (row.length + ROW_OVERHEAD_BYTES));
+    int fanOut = Math.max(2, store.pageBytes() / (row.length + ROW_OVERHEAD_BYTES));
     int level = 0;
     for (long bound = Long.MAX_VALUE / fanOut; hash < bound; bound /= fanOut) {
       level++;

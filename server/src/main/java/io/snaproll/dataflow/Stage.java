@@ -17,14 +17,12 @@ import org.jspecify.annotations.Nullable;
  * #addChanges} and {@link #closeBatch}. One thread at a time uses it.
  */
 public final class Stage {
-  /** Decides the order of the output, so all replicas must agree on it. */
-  private static final long MAX_BATCH_BYTES = 1 << 20;
-
   private static final int CHANGE_OVERHEAD_BYTES = 80;
 
   private record ViewJoin(View view, Join join) {}
 
   private final PageStore store;
+  private final long maxBatchBytes;
   private final Int2ObjectMap<ViewJoin> joinsByArrangementId = new Int2ObjectOpenHashMap<>();
   private List<RowChange> openBatch = new ArrayList<>();
   private long openBatchBytes;
@@ -33,7 +31,8 @@ public final class Stage {
   private @Nullable JoinInput currentInput;
 
   /** The changes of any other view than {@code views} are dropped. */
-  public Stage(List<View> views, int stage, PageStore store) {
+  public Stage(List<View> views, int stage, PageStore store, long maxBatchBytes) {
+    this.maxBatchBytes = maxBatchBytes;
     this.store = store;
     for (View view : views) {
       for (Join join : view.joins()) {
@@ -48,7 +47,7 @@ public final class Stage {
   /** Adds the records of {@code destinationId}. {@link #resume} must have returned true. */
   public void addChanges(byte[] changes, int destinationId) {
     RowChange.readAll(changes, destinationId, this::addChange);
-    if (openBatchBytes >= MAX_BATCH_BYTES) {
+    if (openBatchBytes >= maxBatchBytes) {
       closeBatch();
     }
   }

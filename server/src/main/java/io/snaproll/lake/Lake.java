@@ -12,13 +12,22 @@ import org.jspecify.annotations.Nullable;
  * @param smallFileCache the event files that this process last wrote or merged
  */
 public record Lake(
-    ObjectStore store, LakeConfig config, SchemaCatalog catalog, ObjectCache smallFileCache) {
+    ObjectStore store,
+    LakeConfig config,
+    SchemaCatalog catalog,
+    ObjectCache smallFileCache,
+    SizeThresholds thresholds) {
   public static final String CONFIG_KEY = "config";
   private static final String CONFIG_FORMAT = "lake-config";
   private static final String RESTORED_KEY = "restoration";
   private static final String RESTORED_FORMAT = "restoration";
 
   private record RestoredState(LakeConfig config, Manifest manifest) {}
+
+  public Lake(
+      ObjectStore store, LakeConfig config, SchemaCatalog catalog, ObjectCache smallFileCache) {
+    this(store, config, catalog, smallFileCache, SizeThresholds.DEFAULT);
+  }
 
   public Lake(ObjectStore store, LakeConfig config, SchemaCatalog catalog) {
     this(store, config, catalog, new ObjectCache(0));

@@ -61,7 +61,7 @@ final class BucketMerger implements Merger {
       return new SnapshotMerge.Context(
           entries,
           new StoredValues(entries, keys),
-          new ChunkWriter(lake.config(), bucketId, snapshots.getFirst().snapshotId(), groupCount),
+          new ChunkWriter(lake, bucketId, snapshots.getFirst().snapshotId(), groupCount),
           codecs,
           staleEventCount);
     }

@@ -18,15 +18,14 @@ import io.snaproll.runtime.Environment;
 record BufferLimits(
     long replicaBytes, long subscriptionBytes, long prefetchBytes, long maxOverlappedBytes) {
   private static final long MAX_SCALED_HEAP_BYTES = 3L << 30;
-  private static final long MAX_REPLICA_BYTES = 8L << 20;
 
   static BufferLimits of(Environment environment, Lake lake) {
     BucketLayout layout = lake.getBucketLayout();
     int bucketCount = layout.countBuckets() + layout.countOperatorBuckets();
     long heapBytes = Math.min(MAX_SCALED_HEAP_BYTES, environment.heapBytes());
     return new BufferLimits(
-        Math.min(MAX_REPLICA_BYTES, heapBytes / 32 / bucketCount),
-        heapBytes / 64 / bucketCount,
+        Math.min(lake.thresholds().replicaBytes(), heapBytes / 32 / bucketCount),
+        Math.min(lake.thresholds().subscriptionBytes(), heapBytes / 64 / bucketCount),
         heapBytes / 64,
         environment.heapBytes() / 32);
   }

@@ -3,7 +3,9 @@ package io.snaproll.merge;
 import io.snaproll.change.ChangeWriter;
 import io.snaproll.change.RowChangeWriter;
 import io.snaproll.dataflow.OperatorOutput;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
+import io.snaproll.lake.SizeThresholds;
 import io.snaproll.schema.Arrangement;
 import io.snaproll.schema.Contribution;
 import io.snaproll.schema.Projection;
@@ -18,34 +20,33 @@ import java.util.List;
  * chunk indexes; see {@link ErasedViews}. One thread at a time uses it.
  */
 final class ChunkWriter implements OperatorOutput {
-  private static final long MAX_SUM_BYTES = 1L << 20;
-
   /** A subscription may hold a chunk of every bucket, so more buckets cut smaller ones. */
   private static final long MAX_SUM_BYTES_OF_ALL_BUCKETS = 12L << 20;
 
   /** Typical sums shrink by this factor when they are encoded, and keys do not. */
   private static final int KEY_WEIGHT = 4;
 
-  /** About 10 ms of work, after which a merge leaves the coordinator and can be stopped. */
-  private static final long YIELD_INPUT_BYTES = 8L << 20;
-
   private static final int TYPICAL_CHANGE_BYTES = 64;
 
   private final int bucketId;
+  private final SizeThresholds thresholds;
   private final ChangeWriter changes;
   private final RowChangeWriter rowChanges;
   private List<ChangeChunk> chunks = new ArrayList<>();
   private ChangePosition start;
   private ChangePosition position;
-  private long maxSumBytes = MAX_SUM_BYTES;
+  private long maxSumBytes;
   private long successorId;
   private int secondChunkIndex;
   private boolean publishing;
   private long inputBytes;
   private long outputBytes;
 
-  ChunkWriter(LakeConfig config, int bucketId, long firstSnapshotId, int expectedGroupCount) {
+  ChunkWriter(Lake lake, int bucketId, long firstSnapshotId, int expectedGroupCount) {
     this.bucketId = bucketId;
+    thresholds = lake.thresholds();
+    maxSumBytes = thresholds.chunkBytes();
+    LakeConfig config = lake.config();
     changes = new ChangeWriter(config.shardCount(), expectedGroupCount);
     rowChanges = new RowChangeWriter(config.shardCount(), config.bucketCount());
     start = ChangePosition.startOf(firstSnapshotId);
@@ -56,7 +57,7 @@ final class ChunkWriter implements OperatorOutput {
   void beginSnapshot(int bucketCount, boolean publishing, long successorId, int secondChunkIndex) {
     this.secondChunkIndex = secondChunkIndex;
     this.successorId = successorId;
-    maxSumBytes = Math.min(MAX_SUM_BYTES, MAX_SUM_BYTES_OF_ALL_BUCKETS / bucketCount);
+    maxSumBytes = Math.min(thresholds.chunkBytes(), MAX_SUM_BYTES_OF_ALL_BUCKETS / bucketCount);
     this.publishing = publishing;
   }
 
@@ -100,7 +101,7 @@ final class ChunkWriter implements OperatorOutput {
   /** Returns whether the merge should return {@link #takeRange} before its next change. */
   @Override
   public boolean shouldYield() {
-    return outputBytes >= maxSumBytes / KEY_WEIGHT || inputBytes >= YIELD_INPUT_BYTES;
+    return outputBytes >= maxSumBytes / KEY_WEIGHT || inputBytes >= thresholds.yieldBytes();
   }
 
   /** Removes the finished chunks. */

@@ -73,7 +73,7 @@ final class OperatorMerger implements Merger {
     ChunkWriter writer =
         chunks != null
             ? chunks
-            : new ChunkWriter(lake.config(), bucketId, inputs.getFirst().snapshotId(), 1);
+            : new ChunkWriter(lake, bucketId, inputs.getFirst().snapshotId(), 1);
     while (!inputs.isEmpty() && resumeInput(inputs.getFirst(), writer)) {
       inputs.removeFirst();
       changeIndex = 0;
@@ -129,7 +129,8 @@ final class OperatorMerger implements Merger {
           new Stage(
               schema.views().stream().filter(view -> !erasedViews.contains(schema, view)).toList(),
               stageNumber,
-              new OperatorPages(entries));
+              new OperatorPages(entries, lake.thresholds().pageBytes()),
+              lake.thresholds().batchBytes());
     }
     return stage;
   }

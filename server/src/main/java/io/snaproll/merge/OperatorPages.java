@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Keeps the pages of arrangements as the entries of a bucket. One thread at a time uses it. */
-record OperatorPages(BucketEntries entries) implements PageStore {
+record OperatorPages(BucketEntries entries, int pageBytes) implements PageStore {
   private static final byte[] ABSENT = {};
 
   @Override

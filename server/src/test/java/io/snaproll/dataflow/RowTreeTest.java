@@ -37,6 +37,11 @@ class RowTreeTest {
       pages.remove(HEX.formatHex(key), "");
     }
 
+    @Override
+    public int pageBytes() {
+      return 512;
+    }
+
     RowTree openTree() {
       return new RowTree(this, ROOT_KEY, getAll(List.of(ROOT_KEY)).getFirst());
     }

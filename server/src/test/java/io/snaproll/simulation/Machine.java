@@ -13,9 +13,11 @@ import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Outcome;
+import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.merge.index.KeyIndexFactory;
 import io.snaproll.node.Node;
 import io.snaproll.rollup.replica.RollupStorage;
+import io.snaproll.store.ObjectCache;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
@@ -333,7 +335,13 @@ final class Machine {
     Member self = new Member(nodeId, started.nextRandomLong(), nodeId, port, roles, false, region);
     SimulatedStore store =
         new SimulatedStore(scheduler, scenario, storage, started, this::interceptStore);
-    Lake lake = new Lake(store, scenario.config(), EventModel.getSchema(scenario.config()));
+    Lake lake =
+        new Lake(
+            store,
+            scenario.config(),
+            new SchemaCatalog(EventModel.getSchema(scenario.config())),
+            new ObjectCache(0),
+            simulation.getThresholds());
     Transport transport = simulation.network.connect(self, started);
     try {
       Cluster cluster = new Cluster(started, transport, lake, self);

@@ -2,6 +2,7 @@ package io.snaproll.simulation;
 
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Member.Role;
+import io.snaproll.lake.SizeThresholds;
 import io.snaproll.simulation.MechanismOverlaps.Mechanism;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,6 +41,7 @@ final class Simulation implements AutoCloseable {
   final FaultInjector faults;
   final List<Machine> machines = new ArrayList<>();
   private final List<Disk> disks = new ArrayList<>();
+  private SizeThresholds thresholds = SizeThresholds.DEFAULT;
 
   Simulation(Scheduler scheduler, Scenario scenario) {
     this.scheduler = scheduler;
@@ -79,8 +81,8 @@ final class Simulation implements AutoCloseable {
   }
 
   /**
-   * Like {@link #run(long, boolean)}, with views over several tables. A third of the runs get their
-   * first operator buckets from a schema change, and a quarter have erasures.
+   * Like {@link #run(long, boolean)}, with views over several tables and small thresholds. A third
+   * of the runs get their first operator buckets from a schema change, and a quarter have erasures.
    */
   static Result runWithJoins(long seed, boolean printsTrace) {
     Scheduler scheduler = new Scheduler(seed, printsTrace);
@@ -92,6 +94,7 @@ final class Simulation implements AutoCloseable {
     try (Simulation simulation =
         new Simulation(scheduler, hasErasures ? scenario.scaleForErasures() : scenario)) {
       simulation.schemas.enableJoins();
+      simulation.thresholds = drawThresholds(scheduler);
       if (!startsWithJoins) {
         simulation.repeatDuringFaults(
             SCHEMA_CHANGE_INTERVAL_MICROS, simulation.schemas::sendChange);
@@ -101,6 +104,26 @@ final class Simulation implements AutoCloseable {
       }
       return simulation.run();
     }
+  }
+
+  /** Each threshold is so small in half of the runs that a few rows reach it. */
+  private static SizeThresholds drawThresholds(Scheduler scheduler) {
+    SizeThresholds usual = SizeThresholds.DEFAULT;
+    return new SizeThresholds(
+        drawSize(scheduler, 16, 400, usual.chunkBytes()),
+        drawSize(scheduler, 1, 400, usual.batchBytes()),
+        (int) drawSize(scheduler, 1, 40, usual.pageBytes()),
+        drawSize(scheduler, 1, 2_000, usual.yieldBytes()),
+        drawSize(scheduler, 200, 4_000, usual.replicaBytes()),
+        drawSize(scheduler, 200, 4_000, usual.subscriptionBytes()));
+  }
+
+  private static long drawSize(Scheduler scheduler, long minBytes, long maxBytes, long usualBytes) {
+    return scheduler.drawChance(0.5) ? scheduler.random().nextLong(minBytes, maxBytes) : usualBytes;
+  }
+
+  SizeThresholds getThresholds() {
+    return thresholds;
   }
 
   private void startErasures() {
