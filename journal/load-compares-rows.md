@@ -50,6 +50,20 @@ Entries of feature level 3 still depend on the only writers and on the separate 
 
 A rerun reads and sends its files from the start, and each request waits for the merge of the one before it.
 
+A CSV of 4,000,000 orders with random UUIDs went into one new node, and then again, with the releases alternating. The times are seconds of the whole command. Other work kept the 32 cores at a load of 55 to 208, so they are noisy.
+
+| lake | release 3 | compared rows | release 3, rerun | compared rows, rerun |
+| --- | --- | --- | --- | --- |
+| Local directory | 13.8, 16.4, 18.1 | 13.7, 19.0, 11.9 | 4.3, 5.3, 5.1 | 8.3, 11.5, 7.9 |
+| 15 to 70 ms for each operation | 30.9, 33.2, 31.5 | 32.3, 48.1, 31.8 | 4.2, 4.5, 4.2 | 19.7, 21.1, 18.1 |
+
+The 48.1 s ran at the highest load. The expectation was a first load of half the speed, and the plan was to look up a request's keys while its predecessor commits. The medians do not show that loss, perhaps because the passes that hashed each file are gone, so that was not built.
+A rerun takes two to five times as long as one that skipped its file: each request still commits its position. An index that exceeds the memory was not measured.
+
+The rewritings of a CSV and a JSON Lines sample, 77 and 54, showed no misread, with and without a mapping option. Text is compared by its bytes, so another Unicode normalization is a conflict.
+
 ## Tests
 
-`LoadModelTest` compares a cluster with a model after each random load, and also each load's counts or failing line. `LoadServiceTest` covers the fence and early requests, and `CursorsTest` level 3.
+`LoadModelTest` compares a cluster with a model after each random load, and also each load's counts or failing line. `LoadServiceTest` covers the fence and early requests, and `CursorsTest` level 3. Without the minimum snapshot and the fence, those two tests of `LoadServiceTest` fail.
+
+Three of the testers' scripts for earlier defects relied on the old default, in which a later file replaced rows of an equal version, or a rerun after a correction exited with 0. They pass with only `--on-conflict` added.

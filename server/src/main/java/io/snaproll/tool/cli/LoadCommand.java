@@ -33,7 +33,7 @@ final class LoadCommand extends BaseCommand {
       names = "--on-conflict",
       paramLabel = "POLICY",
       description =
-          "For a row whose key has the same version with other values: fail (default), keep the"
+          "For a row whose key has the same version with other values: fail, keep the"
               + " table's row, or replace it.")
   private ConflictPolicy conflictPolicy = ConflictPolicy.FAIL;
 

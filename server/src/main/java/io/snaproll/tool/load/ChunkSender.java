@@ -27,6 +27,7 @@ import tools.jackson.core.JacksonException;
  */
 final class ChunkSender {
   private static final int MAX_IN_FLIGHT_COUNT = 3;
+  private static final int MAX_START_ATTEMPT_COUNT = 10;
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
   private static final Pattern ROW_ERROR = Pattern.compile("line (\\d+): (.*)");
@@ -82,6 +83,11 @@ final class ChunkSender {
   void sendChunk(Chunk chunk) throws IOException, InterruptedException {
     // A node that would write rows without comparing them shows it before it gets any.
     while (!hasReceivedCounts) {
+      if (nextPosition == MAX_START_ATTEMPT_COUNT) {
+        throw new IOException(
+            "the replies to %d commits of POST %s%s were lost; check the proxy in front of the node"
+                .formatted(nextPosition, client, path));
+      }
       requests.add(new Request(Chunk.EMPTY, nextPosition++));
       awaitAll();
     }
