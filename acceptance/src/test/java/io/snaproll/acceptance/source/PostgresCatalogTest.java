@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.snaproll.acceptance.source.PostgresFixture.Table;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -213,6 +214,15 @@ final class PostgresCatalogTest {
     table.executeSql(
         ATTACH_FILLED_TABLE + "; INSERT INTO @_expected SELECT id, amount, status FROM @_c");
     table.waitForRows(fixture.database.queryRows(table.expandNames("TABLE @_expected")));
+  }
+
+  @Test
+  @ExpectedFailure("rows of the partition")
+  void keepsPartitionThatWasAttachedAndDetachedBetweenTwoChecks() {
+    createSource(" WITH (dropped_partitions = 'keep')");
+    table.executeSql(ATTACH_FILLED_TABLE + "; ALTER TABLE @ DETACH PARTITION @_c" + LAST_INSERT);
+    waitUntil("the last insert is in the lake", () -> table.readLakeRows().contains("150,1,null"));
+    assertThat(table.readLakeRows()).as("rows of the partition").contains("200,10,null");
   }
 
   @Test

@@ -38,6 +38,7 @@ public final class PostgresDatabase extends SourceDatabase {
             "--auth=trust",
             "--locale=C",
             "--encoding=UTF8",
+            "--set=wal_level=logical",
             "--no-sync"));
     startPostgres(PRIMARY);
     executeSql(
@@ -104,7 +105,6 @@ public final class PostgresDatabase extends SourceDatabase {
             "--dynamic_shared_memory_type=mmap",
             "--fsync=off",
             "--deadlock_timeout=20ms",
-            "--wal_level=logical",
             "--max_connections=200",
             "--max_replication_slots=60",
             "--max_wal_senders=60",

@@ -7,11 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.acceptance.source.PostgresFixture.Table;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -19,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults of the server's log and slots. Each test has a server and a node of its own. */
+@Order(3)
 @Execution(ExecutionMode.CONCURRENT)
 final class PostgresHistoryTest {
   private static final String COLUMNS = "id BIGINT NOT NULL PRIMARY KEY, status VARCHAR";
@@ -145,7 +150,7 @@ final class PostgresHistoryTest {
               .equals("t");
         });
 
-    // SIGTERM waits for the node's other sessions, so it is SIGINT, as with pg_ctl's default.
+    // SIGINT is the default of pg_ctl stop.
     database.stopServer(PRIMARY, "INT");
     database.restartServer(PRIMARY);
     insertRows(1, 1);
@@ -175,6 +180,34 @@ final class PostgresHistoryTest {
     alter.join();
     table.assertStops("publication");
     assertThat(table.readLakeRows()).containsExactly("0,open");
+  }
+
+  @Test
+  void verifyGivesUpAtLongTransactionWhileTheSourceContinues() throws SQLException {
+    try (Connection connection = database.openConnection();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.execute("SELECT pg_current_xact_id()");
+      assertThat(fixture.cluster.getCluster().runVerify("--source", table.name).getOutput())
+          .contains("running transaction");
+      insertRows(1, 1);
+      table.waitUntilEqual();
+    }
+  }
+
+  @Test
+  void refusesServerAndUserThatCannotGiveTheLog() {
+    database.executeSql("ALTER ROLE snaproll NOREPLICATION");
+    assertThat(fixture.cluster.runResync(table.name).getOutput())
+        .contains("ALTER ROLE snaproll REPLICATION");
+    database.executeSql("ALTER ROLE snaproll REPLICATION");
+    database.executeSql("REVOKE CREATE ON DATABASE postgres FROM snaproll");
+    assertThat(fixture.cluster.runResync(table.name).getOutput()).contains("GRANT CREATE");
+    waitUntil("the stopped source has no slot", () -> table.fetchSlotName().isEmpty());
+    database.executeSql("ALTER SYSTEM SET wal_level = replica");
+    database.stopServer(PRIMARY, "INT");
+    database.restartServer(PRIMARY);
+    assertThat(fixture.cluster.runResync(table.name).getOutput()).contains("wal_level = logical");
   }
 
   private void insertRows(int firstId, int commitCount) {

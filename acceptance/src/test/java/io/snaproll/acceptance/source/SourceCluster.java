@@ -148,7 +148,7 @@ final class SourceCluster implements AutoCloseable {
 
   /** Returns a snapshot that the first node serves, and that was the newest a moment ago. */
   long fetchSnapshotId() {
-    return getClient().queryRollup("seller_daily_revenue?limit=1").getSnapshotId();
+    return getClient().queryRollup("seller_daily_refunds?limit=1").getSnapshotId();
   }
 
   /**
@@ -157,13 +157,18 @@ final class SourceCluster implements AutoCloseable {
    */
   Optional<List<String>> readRows(String tableName, long snapshotId) {
     String path = "/v1/rollups/%s_rows?limit=100000&snapshot=%d".formatted(tableName, snapshotId);
+    return queryView(path)
+        .map(rows -> rows.valueStream().map(SourceCluster::formatRow).sorted().toList());
+  }
+
+  /** Returns the field {@code rows} of the answer, or nothing if the view refuses the read. */
+  Optional<JsonNode> queryView(String path) {
     Response response = getClient().sendJson("GET", path, "", Waiting.DEFAULT_TIMEOUT);
     if (response.status() != 200) {
       assertThat(response.status()).as("%s", response).isIn(404, 409, 410, 429, 503);
       return Optional.empty();
     }
-    return Optional.of(
-        response.getField("rows").valueStream().map(SourceCluster::formatRow).sorted().toList());
+    return Optional.of(response.getField("rows"));
   }
 
   Optional<List<String>> readRows(String tableName) {

@@ -20,10 +20,9 @@ import java.util.function.Consumer;
  * there was one.
  */
 final class ExportedSnapshot implements SourceSnapshot {
-  private static final long PAGES_PER_TASK = Long.getLong("snaproll.source.task.pages", 4096);
+  private static final long PAGES_PER_TASK = 4096;
 
-  /** A new slot waits for the end of every running transaction that has written. */
-  private static final int SLOT_TIMEOUT_MILLIS = 600_000;
+  private static final String LOCK_TIMEOUT_STATE = "55P03";
 
   private final Sessions sessions;
   private final String applicationName;
@@ -33,18 +32,23 @@ final class ExportedSnapshot implements SourceSnapshot {
   private final Catalog catalog;
   private final Position position;
 
-  /** {@code slotCommand} is a CREATE_REPLICATION_SLOT that exports a snapshot. */
+  /**
+   * Runs {@code slotCommand}, a CREATE_REPLICATION_SLOT that exports a snapshot. That waits for the
+   * end of each running transaction that has written, for at most {@code timeoutSeconds}.
+   */
   ExportedSnapshot(
-      Sessions sessions, String applicationName, CatalogReader catalogReader, String slotCommand)
+      Sessions sessions,
+      String applicationName,
+      CatalogReader catalogReader,
+      String slotCommand,
+      int timeoutSeconds)
       throws SQLException {
     this.sessions = sessions;
     this.applicationName = applicationName;
     this.catalogReader = catalogReader;
     exporter = sessions.openReplicationSession(applicationName);
     try {
-      exporter.execute("SET lock_timeout = 0");
-      exporter.setTimeout(SLOT_TIMEOUT_MILLIS);
-      Session.Row slot = exporter.queryRow(slotCommand);
+      Session.Row slot = createSlot(slotCommand, timeoutSeconds);
       snapshotName = slot.getText(2);
       try (Session session = importSnapshot()) {
         catalog = catalogReader.readInTransaction(session);
@@ -52,6 +56,22 @@ final class ExportedSnapshot implements SourceSnapshot {
       position = Position.createForCopy(Position.parseLsn(slot.getText(1)), catalog);
     } catch (SQLException | RuntimeException e) {
       exporter.close();
+      throw e;
+    }
+  }
+
+  private Session.Row createSlot(String command, int timeoutSeconds) throws SQLException {
+    exporter.execute("SET lock_timeout = '%ds'".formatted(timeoutSeconds));
+    exporter.setTimeout((timeoutSeconds + Sessions.TIMEOUT_SECONDS) * 1000);
+    try {
+      return exporter.queryRow(command);
+    } catch (SQLException e) {
+      if (LOCK_TIMEOUT_STATE.equals(e.getSQLState())) {
+        throw new SQLException(
+            "a snapshot has waited %d s for the end of a running transaction; see pg_stat_activity"
+                .formatted(timeoutSeconds),
+            e);
+      }
       throw e;
     }
   }

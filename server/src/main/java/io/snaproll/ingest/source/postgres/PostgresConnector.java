@@ -19,6 +19,11 @@ public final class PostgresConnector implements SourceConnector {
   /** The first version that synchronizes slots to a standby. */
   private static final int FAILOVER_VERSION = 17;
 
+  private static final int COPY_WAIT_SECONDS = 120;
+
+  /** The stream stands still meanwhile. */
+  private static final int VERIFY_WAIT_SECONDS = 5;
+
   private static final String CONFIGURATION_LIMIT_EXCEEDED = "53400";
 
   /** The parameters are a pattern whose group is the generation, and the first one to keep. */
@@ -61,7 +66,8 @@ public final class PostgresConnector implements SourceConnector {
       String slotCommand =
           "CREATE_REPLICATION_SLOT %s LOGICAL pgoutput (SNAPSHOT 'export'%s)"
               .formatted(name, session.getServerVersion() >= FAILOVER_VERSION ? ", FAILOVER" : "");
-      ExportedSnapshot snapshot = new ExportedSnapshot(sessions, name, reader, slotCommand);
+      ExportedSnapshot snapshot =
+          new ExportedSnapshot(sessions, name, reader, slotCommand, COPY_WAIT_SECONDS);
       for (Catalog.Leaf leaf : snapshot.getCatalog().listLeaves()) {
         if (!leaf.isGuarded()) {
           snapshot.close();
@@ -88,7 +94,8 @@ public final class PostgresConnector implements SourceConnector {
           name,
           createCatalogReader(session, name),
           "CREATE_REPLICATION_SLOT %s TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')"
-              .formatted(name));
+              .formatted(name),
+          VERIFY_WAIT_SECONDS);
     }
   }
 

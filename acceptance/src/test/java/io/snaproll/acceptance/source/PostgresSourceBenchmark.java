@@ -1,0 +1,130 @@
+package io.snaproll.acceptance.source;
+
+import static io.snaproll.acceptance.harness.Waiting.getMonotonicMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.snaproll.acceptance.harness.Cluster;
+import io.snaproll.acceptance.harness.Launcher;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.RepeatedTest;
+
+/**
+ * Times {@code load}, a first copy, a backlog and single commits, each until the marketplace's view
+ * shows the right totals. It runs only by name.
+ */
+final class PostgresSourceBenchmark {
+  private static final int ROW_COUNT = Integer.getInteger("snaproll.source.rows", 3_000_000);
+  private static final int ROWS_PER_TRANSACTION = 100;
+  private static final int LATENCY_SAMPLE_COUNT = 50;
+
+  @RepeatedTest(3)
+  void measureSource() throws IOException {
+    try (PostgresDatabase database = PostgresFixture.createDatabase()) {
+      database.startPrimary();
+      try (SourceCluster cluster = startCluster(database)) {
+        PostgresOrders orders = new PostgresOrders(database, cluster);
+        orders.createTable();
+        database.executeSql(PostgresOrders.formatInsert(1, ROW_COUNT));
+        database.executeSql("VACUUM shop.orders");
+        measureLoad(orders);
+      }
+      try (SourceCluster cluster = startCluster(database)) {
+        PostgresOrders orders = new PostgresOrders(database, cluster);
+        measureRate("first copy", orders, orders::createSource);
+        measureBacklog(orders);
+        measureLatency(orders);
+      }
+    }
+  }
+
+  private static SourceCluster startCluster(SourceDatabase database) throws IOException {
+    return new SourceCluster(
+        database,
+        Cluster.builder("postgres-benchmark")
+            .addNode(Cluster.ALL_ROLES, "-Xmx6g", "-XX:ActiveProcessorCount=8"));
+  }
+
+  private static void measureLoad(PostgresOrders orders) {
+    Path file = orders.database().directory.resolve("orders.csv");
+    orders
+        .database()
+        .executeSql(
+            "COPY (SELECT *, 1 AS version FROM shop.orders) TO '%s' CSV HEADER".formatted(file));
+    String url = orders.cluster().getClient().getUrl();
+    measureRate(
+        "load",
+        orders,
+        () -> {
+          Launcher.Result result =
+              Launcher.runCommand("load", "--url", url, "--table", "orders", file);
+          assertThat(result.exitCode()).as("%s", result).isZero();
+        });
+  }
+
+  private static void measureBacklog(PostgresOrders orders) {
+    orders.cluster().getProxy().setBlocked(true);
+    orders
+        .database()
+        .executeSql(
+            "DO $$ BEGIN FOR first IN %d..%d BY %d LOOP %s; COMMIT; END LOOP; END $$"
+                .formatted(
+                    ROW_COUNT + 1,
+                    2 * ROW_COUNT,
+                    ROWS_PER_TRANSACTION,
+                    PostgresOrders.formatInsert("first", "first + " + (ROWS_PER_TRANSACTION - 1))));
+    String earlierTotals = orders.queryLakeTotals("").orElseThrow();
+    String totals = orders.queryDatabaseTotals();
+    orders.cluster().getProxy().setBlocked(false);
+    // The time starts after any reconnect.
+    orders
+        .cluster()
+        .waitUnlessStopped(
+            PostgresOrders.SOURCE_NAME,
+            () -> orders.queryLakeTotals("").equals(Optional.of(earlierTotals)),
+            () -> false);
+    long remainingCount = 2L * ROW_COUNT - parseCount(orders.queryLakeTotals("").orElseThrow());
+    long startMillis = getMonotonicMillis();
+    orders.waitForTotals(totals);
+    printRate("backlog", remainingCount, startMillis);
+  }
+
+  private static long parseCount(String totals) {
+    return Long.parseLong(totals.substring(0, totals.indexOf(',')));
+  }
+
+  private static void measureLatency(PostgresOrders orders) {
+    List<Long> latencies =
+        LongStream.rangeClosed(2L * ROW_COUNT + 1, 2L * ROW_COUNT + LATENCY_SAMPLE_COUNT)
+            .mapToObj(
+                number -> {
+                  orders.database().executeSql(PostgresOrders.formatInsert(number, number));
+                  long startMillis = getMonotonicMillis();
+                  while (parseCount(orders.queryLakeTotals("").orElseThrow()) < number) {
+                    Thread.onSpinWait();
+                  }
+                  return getMonotonicMillis() - startMillis;
+                })
+            .sorted()
+            .toList();
+    System.out.printf(
+        "commit to view: median %d ms, maximum %d ms%n",
+        latencies.get(latencies.size() / 2), latencies.getLast());
+  }
+
+  private static void measureRate(String name, PostgresOrders orders, Runnable start) {
+    String totals = orders.queryDatabaseTotals();
+    long startMillis = getMonotonicMillis();
+    start.run();
+    orders.waitForTotals(totals);
+    printRate(name, ROW_COUNT, startMillis);
+  }
+
+  private static void printRate(String name, long rowCount, long startMillis) {
+    System.out.printf(
+        "%s: %d rows/s%n", name, rowCount * 1000 / (getMonotonicMillis() - startMillis));
+  }
+}

@@ -1,0 +1,52 @@
+# What DDL does to a PostgreSQL source
+
+## The problem
+
+Logical decoding reports row changes and `TRUNCATE`, and nothing else. Through Debezium, a truncated partition, an attached table and `ALTER COLUMN ... USING` left a source
+that summed to 15,001 beside a lake that summed to 201, without a stop. The missing facts are in the catalog, which can only be read as it is now, not as it was at a position of the log.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| An event trigger that logs DDL as a message | Exact, but it needs a superuser, and can be disabled without a trace. Not built. |
+| One hash of the catalog; stop at any difference | A prototype did this. It is safe, but `VACUUM FULL`, `SET DEFAULT`, `ADD COLUMN` and each new partition need an operator. |
+| A digest for each table, and a rule for each difference | **Chosen.** |
+
+The catalog is newer than the stream, so a harmful change stops the source early, which the guarantee allows. A harmless one is adopted early, which changes no row.
+The digest has the `xmin` of catalog rows where a change could be undone before the next check: enum labels, partition links and the publication.
+
+## The catalog can also be older than the stream
+
+A commit record is in the log before other sessions see the transaction; with a synchronous standby, for any length of time. The first idea was to wait for the DDL's lock with
+`LOCK TABLE ... IN ACCESS SHARE MODE`. It is wrong: `ALTER PUBLICATION`, `ALTER TYPE ... RENAME VALUE` and `DETACH CONCURRENTLY` take no conflicting lock, and yet change how later transactions
+are decoded. Waiting for every stronger lock in `pg_locks` would stall the source for the hours of a `CREATE INDEX CONCURRENTLY`.
+
+The check therefore takes no lock. It repeats until its snapshot sees every transaction that the stream has read, and until no running transaction has set `xmax` on a publication, enum or partition row.
+`PostgresHistoryTest.waitsForDdlThatIsLoggedButNotVisible` holds that window open with an absent synchronous standby.
+
+## `VACUUM FULL` or a rewrite
+
+Both give the table a new file. Only a rewrite of values also replaces the column's row in `pg_attribute`, even with `USING` to the same type. Both together stop the source; either alone does not.
+
+That leaves `SET UNLOGGED`, unlogged writes and `SET LOGGED`, which look exactly like `VACUUM FULL`. PostgreSQL refuses `SET UNLOGGED` for a table that a publication names, but not for its partitions.
+
+| option | verdict |
+| --- | --- |
+| Compare the TOAST table's OID | Tables of fixed-width columns have none. |
+| Name the partitions in the streamed publication | It would go on publishing a detached partition, so under `keep` an archive job's deletes would reach the lake. |
+| A second publication that names them and publishes nothing | **Chosen.** |
+
+`publish_via_partition_root` is off, because with it the truncation of a partition is not published.
+
+## New partitions
+
+The catalog does not say whether a table was empty when it was attached. Equal `xmin` of the table and its link proves nothing, since one transaction can create, fill and attach it.
+Comparing its row count with the log's inserts misses an update while it was detached. A full copy would be right, but a daily partition would then cost a daily copy, and under `keep` a decision.
+
+So the partition is always read from an MVCC snapshot, and the log contributes only the transactions that the snapshot does not see. That needs no slot and blocks no writer.
+The stream holds back until a marker that was written after the snapshot. A new partition restarts the stream, so that this exists only on the path that opens one.
+
+## What remains
+
+A filled table that is attached and detached between two checks, without a change of its rows, leaves nothing in the catalog or the log. `PostgresCatalogTest` has it as an expected failure.
