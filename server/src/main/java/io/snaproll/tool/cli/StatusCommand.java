@@ -4,11 +4,11 @@ import io.snaproll.tool.client.NodeClient;
 import io.snaproll.tool.client.NodeClient.Status;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import tools.jackson.databind.JsonNode;
 
 @Command(name = "status", description = "Prints the nodes, the leader and the snapshot lag.")
 final class StatusCommand extends BaseCommand {
@@ -50,12 +50,10 @@ final class StatusCommand extends BaseCommand {
           nodeId);
     }
     SourceCommand.printSources(client, out);
-    for (Status.StoppedPartition stop :
-        Objects.requireNonNullElse(
-            status.stoppedKafkaPartitions(), List.<Status.StoppedPartition>of())) {
+    for (JsonNode stop : client.fetchStoppedKafkaPartitions()) {
       out.printf(
           "warning: a Kafka partition is stopped at %s; the log of node %s has the error%n",
-          stop.position(), stop.nodeId());
+          stop.path("position"), stop.path("node_id").asString());
     }
     return 0;
   }

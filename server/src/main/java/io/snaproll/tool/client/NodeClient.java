@@ -60,7 +60,6 @@ public final class NodeClient {
       @Nullable Long visibleSnapshotId,
       List<Node> nodes,
       List<String> missingNodeIds,
-      @Nullable List<StoppedPartition> stoppedKafkaPartitions,
       List<Shard> shards) {
     /** Returns the number of shards on the node that replied. */
     public long countOwnShards() {
@@ -70,9 +69,6 @@ public final class NodeClient {
     /** A member of the cluster. */
     public record Node(
         String nodeId, String url, List<String> roles, boolean live, boolean drained) {}
-
-    /** A stopped Kafka partition, whose position is the body of a skip. */
-    public record StoppedPartition(String nodeId, JsonNode position) {}
 
     /** One replica of a shard. */
     public record Shard(String nodeId, long snapshotId) {}
@@ -150,6 +146,11 @@ public final class NodeClient {
 
   public Status fetchStatus() throws IOException, InterruptedException {
     return callJson("GET", "/v1/status", Map.of(), Status.class);
+  }
+
+  /** Apart from {@link Status}, whose fields are all required, because release 3 lacks this one. */
+  public JsonNode fetchStoppedKafkaPartitions() throws IOException, InterruptedException {
+    return callJson("GET", "/v1/status", Map.of(), JsonNode.class).path("stopped_kafka_partitions");
   }
 
   /** Stores the outcome of a comparison in the cluster, for its status and metrics. */
