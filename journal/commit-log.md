@@ -143,7 +143,7 @@ A cursor records how much of a source is in the lake. The state does not interpr
 | --- | --- | --- |
 | `load/<role>/<subject>/<id>` | The client's `Load-Position` | The 10,000 that moved last |
 | `load-fence/<table id>` | Random; [each load moves it at its start](load-compares-rows.md#the-fence) | Always |
-| `kafka/<table>/<topic>/<partition>` | JSON of `format` 3: `topic_id`, the next `offset`, the `leader_epoch` and a hash of the `last_record` before it (or the `start_offset` from which none was found), a truncation's `divergent_offset`, `skip_requested`, and the `debezium` state that [orders changes](../docs/kafka.md#debezium). A cursor without `format` is of release 1: versions continue above its `versions.highest`, and the last 1,000 offsets are read again for their source positions. | Forever |
+| `kafka/<table>/<topic>/<partition>` | JSON of `format` 4: `topic_id`, the next `offset`, the `leader_epoch` and a hash of the `last_record` before it (or the `start_offset` from which none was found), a truncation's `divergent_offset`, `skip_requested`, and for [Debezium](debezium-format.md) the `version_base` and what it depends on. Of formats 1 (without `format`) to 3, `legacy_debezium` keeps the highest version and the waiting rows until the upgrade step. | Forever |
 
 ### The commit log
 

@@ -9,4 +9,4 @@ The erasure already waits for the earlier log entries and manifests. A value tha
 
 Storing the record's offset instead of its values was rejected, because compaction or retention can remove the record while its row waits.
 
-**Tests.** `KafkaFaultTest.erasureReachesARowThatWaitsForTheEndOfItsReplay` searches the lake's files. `DebeziumFaultTest` has the column types.
+**Tests.** Only cursors of releases 2 and 3 have such rows. `Release3CursorsTest.erasureReachesARowThatWaitsInACursor` searches the lake's files.

@@ -7,5 +7,5 @@ after the fetch, and only then ignores a field, copies a record to the dead-lett
 
 A topic whose records always have unknown fields costs one read of the store for each poll. The effect on throughput was not measured.
 
-The same tester's successor found that a view created while a row was deferred could overflow for it, which ended the node at every start. Deferred rows are now checked
-whenever the schema has changed; an invalid one stops the partition, and a skip drops it (`DebeziumFaultTest`).
+The same tester's successor found that a view created while a row was deferred could overflow for it, which ended the node at every start. A row that still waits in such a cursor is checked
+when it is written; an invalid one stops the partition, and a skip drops it (`DebeziumVersionsTest`).

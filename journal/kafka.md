@@ -15,16 +15,7 @@ A skip is a mark on the cursor at one offset. A node option would need a restart
 
 ## Versions
 
-This is release 1's rule, which [proved wrong](debezium-order.md).
-
-"The version is the LSN" is wrong in two cases, both found by reasoning:
-
-- A transaction that is open during the snapshot commits changes whose LSN is below the snapshot's. They would lose to its rows.
-- Incremental snapshot reads can lack an LSN, and so does a tombstone whose delete was compacted away.
-
-Version 0 for snapshot rows fixes the first, but a second snapshot would then lose to every earlier change. Numbering all events by their order fixes both,
-but lets the changes that a restarted connector repeats undo later ones for a while. `SourceVersions` uses the position, and numbers
-only the events at or below a floor that snapshots raise.
+See [Debezium as a record format](debezium-format.md).
 
 Without a schema, `"1234"` is both a decimal and the Base64 of another one, and a timestamp's unit is unknown. Both are refused, with the
 setting that removes the doubt. `PartitionReaderTest` has the recorded output of Debezium 3.7.1 on PostgreSQL 15; the MySQL records in the tests are written by hand.
@@ -44,5 +35,5 @@ Measured as in [Loading files](loading.md#speed), with the broker on the same 6 
 
 A second series on the same loaded cores gave 140,000, 221,000 and 300,000 for JSON rows against 225,000, 306,000 and 314,000 over HTTP: 62, 72 and 95%.
 
-Neither format was profiled. The likely limit is the one thread, so decoding partitions in parallel is the next thing to try.
+Those figures are of release 1. Neither format was profiled. The likely limit is the one thread, so decoding partitions in parallel is the next thing to try.
 A node without Kafka options loads no class of the Kafka client.

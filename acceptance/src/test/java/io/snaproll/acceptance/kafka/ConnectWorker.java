@@ -31,10 +31,12 @@ final class ConnectWorker implements AutoCloseable {
   ConnectWorker(KafkaBroker broker) throws IOException {
     configFile =
         Files.writeString(
-            broker.writeClientConfig(broker.createPrefixedProperties("producer.")),
+            broker.writeClientConfig(
+                broker.createPrefixedProperties("producer.", "consumer.", "admin.")),
             """
             listeners=http://127.0.0.1:%d
             group.id=connect
+            exactly.once.source.support=enabled
             connect.protocol=eager
             session.timeout.ms=4000
             heartbeat.interval.ms=300
@@ -65,7 +67,7 @@ final class ConnectWorker implements AutoCloseable {
             .start();
   }
 
-  /** The connectors later repeat what they sent since their last offset commit. */
+  /** The next worker aborts the open transactions. */
   void killProcess() {
     Launcher.killProcessTree(process);
   }
@@ -78,7 +80,7 @@ final class ConnectWorker implements AutoCloseable {
     Launcher.sendSignal(process, "CONT");
   }
 
-  /** Until then, a restarted connector would take a new snapshot, which stops its partitions. */
+  /** Until then, a restarted connector would take a new snapshot, which lacks recent deletes. */
   void waitForStreamingOffset(String name) {
     waitUntil(
         "connector %s commits an offset after its snapshot".formatted(name),

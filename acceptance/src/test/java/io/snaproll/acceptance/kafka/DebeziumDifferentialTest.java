@@ -33,9 +33,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -45,19 +47,21 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Replicates real databases through Debezium, configured by the examples, and compares the lake
- * with the source after each fault. {@code -Ddebezium.rounds} repeats the faults other than the
- * failover, and {@code -Ddebezium.seed} selects their order and the transactions. An even seed uses
- * no schemas, and a compressed binlog.
+ * with the topics and the source after each fault. {@code -Ddebezium.rounds} repeats the faults
+ * other than the failover, and {@code -Ddebezium.seed} selects their order and the transactions. An
+ * even seed uses no schemas, and a compressed binlog.
  */
 class DebeziumDifferentialTest {
   private static final int ROUND_COUNT = Integer.getInteger("debezium.rounds", 1);
   private static final long SEED = Long.getLong("debezium.seed", 1);
   private static final int PAGE_ID_COUNT = 1_000;
   private static final int COMMITS_AROUND_FAULT = 150;
+  private static final long VERSION_BASE_STEP = 1L << 44;
   private static final int LOST_RESPONSE_COUNT = 30;
 
   private enum Fault {
     CONNECTOR_CRASH,
+    NODE_PAUSE,
     NODE_CRASH,
     INCREMENTAL_SNAPSHOT,
     BLOCKING_SNAPSHOT,
@@ -71,6 +75,9 @@ class DebeziumDifferentialTest {
   private final AtomicLong commitCount = new AtomicLong();
   private final Map<String, String> connectorOverrides = new HashMap<>();
   private List<String> lakeTables = TABLES;
+  private boolean usesOffsetVersions = true;
+  private String topicPrefix = "";
+  private int connectorRestartCount;
   @TempDir private Path directory;
   @AutoClose private SourceDatabase database;
   @AutoClose private Cluster cluster;
@@ -93,20 +100,15 @@ class DebeziumDifferentialTest {
   @Test
   void lakeEqualsPostgres() throws IOException {
     database = new PostgresDatabase();
-    replicateThroughFaults(3);
+    replicateThroughFaults();
   }
 
-  /** After a failover, binlog positions cannot order a row's moves between partitions. */
   @Test
   void lakeEqualsMySql() throws IOException {
     database = new MySqlDatabase();
-    replicateThroughFaults(1);
+    replicateThroughFaults();
   }
 
-  /**
-   * Without idempotence, as in release 2's example, each lost response repeats its records. These
-   * faults may rightly stop a compacted or rekeyed topic, so the lake has only the third.
-   */
   @Test
   void lakeEqualsMySqlAfterLostResponsesAndAPausedWorker() throws IOException {
     String name = "resent";
@@ -115,9 +117,8 @@ class DebeziumDifferentialTest {
     try (ProduceProxy proxy = broker.startProxy()) {
       connectorOverrides.put("producer.override.bootstrap.servers", proxy.getAddress());
       connectorOverrides.put("producer.override.security.protocol", "PLAINTEXT");
-      connectorOverrides.put("producer.override.enable.idempotence", "false");
       connectorOverrides.put("schema.history.internal.kafka.topic", name + "-schema-history");
-      startReplication(name, 1);
+      startReplication(name);
       worker.waitForStreamingOffset(name);
 
       try (SourceWorkload _ = new SourceWorkload(database, random, commitCount)) {
@@ -141,6 +142,7 @@ class DebeziumDifferentialTest {
     requestSnapshot("incremental");
     proxy.waitForHeldRequest();
     worker.pauseProcess();
+    connectorRestartCount += 2;
     try (ConnectWorker _ = new ConnectWorker(broker)) {
       proxy.stopHoldingRequests();
       database.executeSql("UPDATE shop.payments SET fee_cents = 7");
@@ -183,26 +185,34 @@ class DebeziumDifferentialTest {
   }
 
   @Test
-  void narrowedPostgresTimestampStopsItsPartition() throws IOException {
+  void versionColumnOrdersRowsAndADeleteWithoutItStops() throws IOException {
     database = new PostgresDatabase();
     DebeziumSetup.startServers(database);
     database.executeSql(
         """
-        CREATE TABLE shop.timed (id BIGINT PRIMARY KEY, x TIMESTAMPTZ);
-        INSERT INTO shop.timed VALUES (1, '2027-01-05 23:59:59.9Z');
-        ALTER TABLE shop.timed ALTER x TYPE TIMESTAMPTZ(0);
-        INSERT INTO shop.timed VALUES (2, '2027-01-07 00:00:00Z')
+        CREATE TABLE shop.counted (id BIGINT PRIMARY KEY, x BIGINT NOT NULL, version BIGINT NOT NULL DEFAULT 1);
+        ALTER TABLE shop.counted REPLICA IDENTITY FULL;
+        INSERT INTO shop.counted VALUES (1, 10), (2, 20), (3, 30);
+        UPDATE shop.counted SET x = x + 1, version = 2 WHERE id > 1;
+        DELETE FROM shop.counted WHERE id < 3;
+        ALTER TABLE shop.counted REPLICA IDENTITY DEFAULT;
+        DELETE FROM shop.counted
         """);
-    broker.createTopic("narrowed.shop.timed", 1, Map.of());
+    broker.createTopic("counted.shop.counted", 1, Map.of());
     connectorOverrides.put("snapshot.mode", "no_data");
-    putConnector("narrowed");
+    putConnector("counted");
+    usesOffsetVersions = false;
     startCluster(
-        "narrowed",
-        List.of("timed"),
-        formatLakeDdl("timed", "id BIGINT PRIMARY KEY, x TIMESTAMPTZ", "id"));
+        "counted",
+        List.of("counted"),
+        formatLakeDdl("counted", "id BIGINT PRIMARY KEY, x BIGINT", "id, x"));
     waitUntil(
         "the partition stops",
-        () -> readStops().stream().anyMatch(line -> line.contains("column x now has scale 0")));
+        () ->
+            readStops().stream().anyMatch(line -> line.contains("may lack the value of version")));
+    waitUntil(
+        "the table has only row 3",
+        () -> cluster.getClient(0).queryRollup("counted_rows").getRows().equals("[[3,31,1]]"));
   }
 
   @Test
@@ -276,7 +286,7 @@ class DebeziumDifferentialTest {
     database.executeSql("UPDATE shop.computed SET id = 2");
   }
 
-  private void startReplication(String name, int rekeyedPartitionCount) throws IOException {
+  private void startReplication(String name) throws IOException {
     DebeziumSetup.startServers(database);
     if (SEED % 2 == 0) {
       connectorOverrides.putAll(DebeziumSetup.enableCompactEncoding(database));
@@ -296,19 +306,10 @@ class DebeziumDifferentialTest {
     // PostgreSQL's failover writes logical messages, which the connector sends to this topic.
     broker.createTopic(name + ".message", 1, Map.of());
     broker.createTopic(name + ".shop.payments", 3, Map.of());
-    broker.createTopic(name + ".shop.rekeyed", rekeyedPartitionCount, Map.of());
     broker.createTopic(
         name + ".shop.compacted",
         2,
-        Map.of(
-            "cleanup.policy",
-            "compact",
-            "segment.ms",
-            "500",
-            "min.cleanable.dirty.ratio",
-            "0",
-            "min.compaction.lag.ms",
-            "60000"));
+        Map.of("cleanup.policy", "compact", "segment.ms", "500", "min.cleanable.dirty.ratio", "0"));
     try (SourceWorkload workload = new SourceWorkload(database, random, commitCount)) {
       workload.waitForCommits(COMMITS_AROUND_FAULT);
       putConnector(name);
@@ -319,8 +320,8 @@ class DebeziumDifferentialTest {
     assertLakeEqualsSource("the initial snapshot");
   }
 
-  private void replicateThroughFaults(int rekeyedPartitionCount) throws IOException {
-    startReplication(database.getName(), rekeyedPartitionCount);
+  private void replicateThroughFaults() throws IOException {
+    startReplication(database.getName());
     List<Fault> faults = new ArrayList<>();
     for (Fault fault : Fault.values()) {
       faults.addAll(Collections.nCopies(fault == Fault.FAILOVER ? 1 : ROUND_COUNT, fault));
@@ -340,8 +341,15 @@ class DebeziumDifferentialTest {
   private void injectFault(Fault fault) throws IOException {
     switch (fault) {
       case CONNECTOR_CRASH -> {
+        connectorRestartCount++;
         worker.killProcess();
         worker.startProcess();
+      }
+      case NODE_PAUSE -> {
+        cluster.getNode(0).pauseProcess();
+        long targetCount = commitCount.get() + COMMITS_AROUND_FAULT;
+        waitUntil("commitCount=" + targetCount, () -> commitCount.get() >= targetCount);
+        cluster.getNode(0).resumeProcess();
       }
       case NODE_CRASH -> {
         cluster.killAllNodes();
@@ -350,6 +358,7 @@ class DebeziumDifferentialTest {
       case INCREMENTAL_SNAPSHOT -> requestSnapshot("incremental");
       case BLOCKING_SNAPSHOT -> requestSnapshot("blocking");
       case FAILOVER -> {
+        connectorRestartCount++;
         database.failOver();
         putConnector(database.getName());
       }
@@ -375,7 +384,6 @@ class DebeziumDifferentialTest {
             "database.password", "",
             "topic.prefix", name,
             "table.include.list", "shop\\..*",
-            "message.key.columns", "shop.rekeyed:seller_id,id",
             "signal.data.collection", "shop.signals",
             "include.schema.changes", "false",
             "poll.interval.ms", "20"));
@@ -387,7 +395,7 @@ class DebeziumDifferentialTest {
     return formatLakeDdl(
         table,
         COLUMNS.formatted("TIMESTAMPTZ") + ", note VARCHAR",
-        "id, seller_id, amount, paid_at, due, fee_cents, note");
+        "id, seller_id, amount, paid_at, due, fee_cents, note, version");
   }
 
   private static String formatLakeDdl(String table, String columns, String dimensions) {
@@ -404,9 +412,13 @@ class DebeziumDifferentialTest {
             .setSchema(Files.writeString(directory.resolve("schema.sql"), ddl))
             .addNodes(1)
             .addNodeArguments("--kafka-config", broker.writeClientConfig(Map.of()));
-    tables.forEach(
-        table ->
-            builder.addNodeArguments("--kafka-debezium", name + ".shop." + table + "=" + table));
+    topicPrefix = name + ".shop.";
+    for (String table : tables) {
+      builder.addNodeArguments("--kafka-debezium", topicPrefix + table + "=" + table);
+      if (usesOffsetVersions) {
+        builder.addNodeArguments("--kafka-offset-versions", topicPrefix + table);
+      }
+    }
     cluster = builder.startCluster();
   }
 
@@ -415,8 +427,12 @@ class DebeziumDifferentialTest {
     assertThat(expectedRows).isNotEmpty();
     try {
       waitUntil(
-          "the lake equals the source",
-          () -> !readStops().isEmpty() || readLakeRows().equals(expectedRows));
+          "the lake equals the topics and the source",
+          () -> {
+            skipUnverifiedPositions();
+            return !readStops().isEmpty()
+                || (hasSourceRows(expectedRows) && readLakeOffsets().equals(readTopicOffsets()));
+          });
     } catch (IllegalStateException e) {
       Set<String> lakeRows = readLakeRows();
       throw new AssertionError(
@@ -437,6 +453,41 @@ class DebeziumDifferentialTest {
         commitCount.get(),
         readEventCount(),
         expectedRows.size());
+  }
+
+  /** A connector that restarts within a key update may omit its create from the topic. */
+  private boolean hasSourceRows(Set<String> sourceRows) {
+    Set<String> lakeRows = readLakeRows();
+    return sourceRows.containsAll(lakeRows)
+        && sourceRows.size() - lakeRows.size() <= connectorRestartCount;
+  }
+
+  /** Returns the offset of each live key's last record. */
+  private Map<String, Long> readTopicOffsets() {
+    Map<String, Long> offsets = new TreeMap<>();
+    for (String table : lakeTables) {
+      for (ConsumerRecord<String, String> record : broker.readRecords(topicPrefix + table)) {
+        String key = table + " " + record.key().replaceAll(".*\"id\":(\\d+)}+$", "$1");
+        if (record.value() == null || record.value().contains("\"op\":\"d\"")) {
+          offsets.remove(key);
+        } else {
+          offsets.put(key, record.offset());
+        }
+      }
+    }
+    return offsets;
+  }
+
+  private Map<String, Long> readLakeOffsets() {
+    Map<String, Long> offsets = new TreeMap<>();
+    for (String table : lakeTables) {
+      String query = table + "_rows?group_by=id,version&limit=10000";
+      for (JsonNode row :
+          cluster.getClient(0).queryRollup(query).requireStatus(200).getField("rows")) {
+        offsets.put(table + " " + row.get(0).asString(), row.get(1).asLong() % VERSION_BASE_STEP);
+      }
+    }
+    return offsets;
   }
 
   private Set<String> readSourceRows() {
@@ -493,6 +544,17 @@ class DebeziumDifferentialTest {
     return rows;
   }
 
+  /** Compaction may remove the last record that a node has read while that node is down. */
+  private void skipUnverifiedPositions() {
+    ApiClient client = cluster.getClient(0);
+    for (JsonNode stop : client.getPath("/v1/status").getField("stopped_kafka_partitions")) {
+      if (stop.path("position").path("table").asString().equals("compacted")
+          && readStops().isEmpty()) {
+        client.sendWithRetries("POST", "/v1/kafka/skips", stop.path("position").toString());
+      }
+    }
+  }
+
   private long readEventCount() {
     return readMetric(cluster.getClient(0), "snaproll_events_total");
   }
@@ -501,6 +563,7 @@ class DebeziumDifferentialTest {
     try {
       return Files.readAllLines(cluster.getDirectory().resolve("node-0.log")).stream()
           .filter(line -> line.contains("Stopped a Kafka partition"))
+          .filter(line -> !line.contains(".compacted") || !line.contains("the last record"))
           .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

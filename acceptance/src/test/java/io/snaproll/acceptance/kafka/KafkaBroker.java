@@ -3,13 +3,13 @@ package io.snaproll.acceptance.kafka;
 import io.snaproll.acceptance.harness.Directories;
 import io.snaproll.acceptance.harness.Launcher;
 import io.snaproll.acceptance.harness.PortRange;
-import io.snaproll.acceptance.harness.Waiting;
 import java.io.IOException;
 import java.io.Writer;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,12 +18,13 @@ import java.util.Properties;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
 
@@ -134,19 +135,6 @@ final class KafkaBroker implements AutoCloseable {
             .start();
   }
 
-  /** Restarts the broker so that it checks the ACLs of each resource that has any. */
-  void enableAuthorizer() throws IOException {
-    terminateProcess();
-    Files.writeString(
-        configFile,
-        """
-        authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
-        allow.everyone.if.no.acl.found=true
-        """,
-        StandardOpenOption.APPEND);
-    startProcess();
-  }
-
   ProduceProxy startProxy() throws IOException {
     return new ProduceProxy(ports.getHttpPort(3), ports.getHttpPort(2));
   }
@@ -171,18 +159,6 @@ final class KafkaBroker implements AutoCloseable {
             .all());
   }
 
-  /** Returns once the broker reports the new value. */
-  void setTopicConfig(String name, ConfigEntry entry) {
-    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
-    AlterConfigOp operation = new AlterConfigOp(entry, AlterConfigOp.OpType.SET);
-    await(admin.incrementalAlterConfigs(Map.of(topic, List.of(operation))).all());
-    Waiting.waitUntil(
-        "the broker has " + entry,
-        () ->
-            await(admin.describeConfigs(List.of(topic)).all()).values().stream()
-                .allMatch(config -> config.get(entry.name()).value().equals(entry.value())));
-  }
-
   Properties createProperties(Map<String, String> overrides) {
     Properties properties = new Properties();
     properties.putAll(clientProperties);
@@ -202,6 +178,33 @@ final class KafkaBroker implements AutoCloseable {
   KafkaProducer<String, String> createProducer(Map<String, String> overrides) {
     return new KafkaProducer<>(
         createProperties(overrides), new StringSerializer(), new StringSerializer());
+  }
+
+  /** Returns the committed records, each partition's in order. */
+  List<ConsumerRecord<String, String>> readRecords(String topic) {
+    List<ConsumerRecord<String, String>> records = new ArrayList<>();
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(
+            createProperties(
+                Map.of("fetch.max.wait.ms", "10", "isolation.level", "read_committed")),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      List<TopicPartition> partitions =
+          consumer.partitionsFor(topic).stream()
+              .map(info -> new TopicPartition(topic, info.partition()))
+              .toList();
+      consumer.assign(partitions);
+      consumer.seekToBeginning(partitions);
+      consumer
+          .endOffsets(partitions)
+          .forEach(
+              (partition, endOffset) -> {
+                while (consumer.position(partition) < endOffset) {
+                  consumer.poll(Duration.ofMillis(100)).forEach(records::add);
+                }
+              });
+    }
+    return records;
   }
 
   /** Writes the file for {@code --kafka-config}. */

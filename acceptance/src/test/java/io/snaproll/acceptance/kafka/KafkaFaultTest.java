@@ -3,10 +3,8 @@ package io.snaproll.acceptance.kafka;
 import static io.snaproll.acceptance.Fixtures.formatJson;
 import static io.snaproll.acceptance.Fixtures.readMetric;
 import static io.snaproll.acceptance.harness.Waiting.waitUntil;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Directories;
 import io.snaproll.acceptance.harness.Launcher;
@@ -18,21 +16,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
-import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.acl.AccessControlEntry;
-import org.apache.kafka.common.acl.AclBinding;
-import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.acl.AclPermissionType;
-import org.apache.kafka.common.resource.PatternType;
-import org.apache.kafka.common.resource.ResourcePattern;
-import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -151,7 +141,7 @@ class KafkaFaultTest {
   void repeatedSkipPassesNoOtherStop() throws IOException {
     String change = formatJson("{'op':'c','after':{'id':1,'kind':1,'fee':1},'source':{'lsn':1}}");
     try (KafkaProducer<String, String> producer = broker.createProducer(Map.of());
-        Cluster cluster = createBuilder("--kafka-debezium=rows=t").startCluster()) {
+        Cluster cluster = createDebeziumBuilder("rows").startCluster()) {
       KafkaBroker.await(producer.send(new ProducerRecord<>("rows", formatKey(1), change)));
       waitForLog(cluster, "column note is absent");
       postSkip(cluster, "'topic':'rows','offset':0").requireStatus(204);
@@ -166,119 +156,49 @@ class KafkaFaultTest {
     }
   }
 
-  /** Transaction markers count as compaction, which a record key without id does not survive. */
   @Test
-  void stopNamesTheMissingDescribeConfigsAndEndsWithTheGrant() throws IOException {
-    broker.enableAuthorizer();
-    ResourcePattern topic = new ResourcePattern(ResourceType.TOPIC, "rows", PatternType.LITERAL);
-    Consumer<AclOperation> grant =
-        operation -> {
-          AccessControlEntry entry =
-              new AccessControlEntry("User:test", "*", operation, AclPermissionType.ALLOW);
-          AclBinding binding = new AclBinding(topic, entry);
-          KafkaBroker.await(broker.getAdmin().createAcls(Set.of(binding)).all());
-          waitUntil(
-              "the broker has " + binding,
-              () ->
-                  KafkaBroker.await(broker.getAdmin().describeAcls(binding.toFilter()).values())
-                      .contains(binding));
-        };
-    try (KafkaProducer<String, String> producer =
-        broker.createProducer(Map.of("transactional.id", "connector", "max.block.ms", "180000"))) {
-      producer.initTransactions();
-      for (int id : List.of(1, 2)) {
-        producer.beginTransaction();
-        String key = formatJson("{'kind':1}");
-        KafkaBroker.await(producer.send(new ProducerRecord<>("rows", key, formatChange(id, ""))));
-        producer.commitTransaction();
-      }
-    }
-    grant.accept(AclOperation.READ);
-    try (Cluster cluster = createBuilder("--kafka-debezium=rows=t").startCluster()) {
-      waitForLog(cluster, "lacks DescribeConfigs");
-      grant.accept(AclOperation.DESCRIBE_CONFIGS);
-      waitForMetric(cluster, "snaproll_events_total", 2);
-    }
-  }
-
-  /** Both runs started in 1970, so the first sent row 2 after the second's start and a marker. */
-  @Test
-  void laterCompactionSettingsDoNotEndAStop() throws IOException {
-    broker.createTopic("changes", 1, Map.of("cleanup.policy", "compact"));
-    try (KafkaProducer<String, String> producer =
-        broker.createProducer(Map.of("transactional.id", "connector", "max.block.ms", "180000"))) {
-      producer.initTransactions();
-      for (int id : List.of(1, 2, 3)) {
-        ProducerRecord<String, String> record =
-            new ProducerRecord<>("changes", formatKey(id), formatChange(id, ""));
-        String runId = "00000000-000%d-7000-8000-000000000000".formatted(id / 3);
-        record.headers().add("__debezium.context.runId", runId.getBytes(ISO_8859_1));
-        producer.beginTransaction();
-        KafkaBroker.await(producer.send(record));
-        producer.commitTransaction();
-      }
-    }
-    try (Cluster cluster = createBuilder("--kafka-debezium=changes=t").startCluster()) {
-      waitForLog(cluster, "had started");
-      for (ConfigEntry entry :
-          List.of(
-              new ConfigEntry("min.compaction.lag.ms", Long.toString(Long.MAX_VALUE)),
-              new ConfigEntry("cleanup.policy", "delete"))) {
-        assertThat(cluster.getNode(0).terminateProcess()).isZero();
-        broker.setTopicConfig("changes", entry);
-        cluster.startAllNodes();
-        waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 1);
-      }
-      postSkip(cluster, "'topic':'changes','offset':4").requireStatus(204);
-      waitForMetric(cluster, "snaproll_events_total", 3);
-    }
-  }
-
-  @Test
-  void keyUpdateWithoutItsCreateStopsThePartition() throws IOException {
-    broker.createTopic("changes", 3, Map.of());
-    try (KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
-      for (int id : List.of(1, 2)) {
-        String change = formatJson("{'ts_us':%d,", id) + formatChange(id, "").substring(1);
-        if (id == 1) {
-          change = change.replace(formatJson("'c','after'"), formatJson("'d','before'"));
-        }
-        ProducerRecord<String, String> record =
-            new ProducerRecord<>("changes", id, formatKey(id), change);
-        record.headers().add("__debezium.context.runId", ("run" + id).getBytes(ISO_8859_1));
-        if (id == 1) {
-          record.headers().add("__debezium.newkey", formatKey(9).getBytes(ISO_8859_1));
-        }
-        KafkaBroker.await(producer.send(record));
-      }
-    }
-    try (Cluster cluster = createBuilder("--kafka-debezium=changes=t").startCluster()) {
-      waitForLog(cluster, "did not send the create");
-    }
-  }
-
-  @Test
-  void repeatedSnapshotWithoutAReadStopsThePartition() throws IOException {
-    broker.createTopic("changes", 2, Map.of());
-    try (KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
-      for (int id : List.of(1, 2)) {
-        String read =
-            formatChange(id, "")
-                .replace(formatJson("'c'"), formatJson("'r'"))
-                .replace(formatJson("'lsn'"), formatJson("'snapshot':'last','lsn'"));
-        ProducerRecord<String, String> record =
-            new ProducerRecord<>("changes", id - 1, formatKey(id), read);
-        String runId = "00000000-%04x-7000-8000-000000000000".formatted(id);
-        record.headers().add("__debezium.context.runId", runId.getBytes(ISO_8859_1));
-        KafkaBroker.await(producer.send(record));
-      }
-    }
-    try (Cluster cluster = createBuilder("--kafka-debezium=changes=t").startCluster()) {
-      waitForLog(cluster, "no row for this partition");
-      waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 1);
-      postSkip(cluster, "'topic':'changes','offset':1").requireStatus(204);
+  void addedPartitionStopsUntilASkipContinuesAboveTheOldOffsets() throws IOException {
+    broker.createTopic("changes", 1, Map.of());
+    try (Cluster cluster = createDebeziumBuilder("changes").startCluster()) {
+      produceKinds(1);
+      waitForKinds(cluster, "[[1,20]]");
+      KafkaBroker.await(
+          broker.getAdmin().createPartitions(Map.of("changes", NewPartitions.increaseTo(2))).all());
+      waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 2);
+      produceKinds(2);
+      waitForLog(cluster, "partition count of topic changes has changed to 2");
+      postSkip(cluster, "'topic':'changes','offset':20").requireStatus(204);
+      waitForKinds(cluster, "[[2,20]]");
       waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 0);
     }
+  }
+
+  @Test
+  void tableOfASourceStopsItsPartitionsInsteadOfFailingCommits() throws IOException {
+    String source = "CREATE SOURCE shop FROM POSTGRES CONNECTION db FOR TABLES (public.t AS t);";
+    Path schemaFile = Files.writeString(directory.resolve("source.sql"), SCHEMA + source);
+    produceRows(0, 1, "");
+    try (Cluster cluster =
+        createBuilder("--kafka-json=rows=t").setSchema(schemaFile).startCluster()) {
+      waitForLog(cluster, "which is its only writer");
+      waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 1);
+      waitForMetric(cluster, "snaproll_kafka_failures_total", 0);
+    }
+  }
+
+  private void produceKinds(int kind) {
+    try (KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
+      for (int id = 0; id < 20; id++) {
+        String change = formatChange(id, "").replace("\"kind\":1", "\"kind\":" + kind);
+        KafkaBroker.await(producer.send(new ProducerRecord<>("changes", formatKey(id), change)));
+      }
+    }
+  }
+
+  private static void waitForKinds(Cluster cluster, String expected) {
+    waitUntil(
+        "the view is " + expected,
+        () -> cluster.getClient(0).queryRollup("c").getRows().equals(expected));
   }
 
   @Test
@@ -336,7 +256,7 @@ class KafkaFaultTest {
             "min.cleanable.dirty.ratio", "0",
             "delete.retention.ms", "500"));
     try (KafkaProducer<String, String> producer = broker.createProducer(Map.of());
-        Cluster cluster = createBuilder("--kafka-debezium=changes=t").startCluster()) {
+        Cluster cluster = createDebeziumBuilder("changes").startCluster()) {
       produceChange(producer, 1, "deleted");
       produceChange(producer, 3, "verified");
       waitForMetric(cluster, "snaproll_events_total", 2);
@@ -352,46 +272,8 @@ class KafkaFaultTest {
       waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 1);
       String skip = formatJson("{'table':'t','topic':'changes','partition':0,'offset':2}");
       cluster.getClient(0).sendWithRetries("POST", "/v1/kafka/skips", skip).requireStatus(204);
-      waitForMetric(cluster, "snaproll_events_total", 3);
+      waitForKinds(cluster, "[[1,3]]");
       waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 0);
-    }
-  }
-
-  @Test
-  void erasureReachesARowThatWaitsForTheEndOfItsReplay() throws IOException {
-    String secret = "ada@example.com";
-    broker.createTopic("changes", 1, Map.of());
-    try (KafkaProducer<String, String> producer =
-        broker.createProducer(Map.of("transactional.id", "connector"))) {
-      producer.initTransactions();
-      // The markers look like compaction, so the repeat of key 1 waits for that of key 2.
-      for (int id : List.of(1, 2, 1)) {
-        producer.beginTransaction();
-        produceChange(producer, id, id == 1 ? secret : "kept");
-        producer.commitTransaction();
-      }
-    }
-    try (Cluster cluster =
-        createBuilder("--kafka-debezium=changes=t")
-            .setRetention(Duration.ofSeconds(2))
-            .enableFrequentMaintenance()
-            .addInitArguments("--shards", 4, "--buckets", 2)
-            .startCluster()) {
-      ApiClient client = cluster.getClient(0);
-      String skip = formatJson("{'table':'t','topic':'changes','partition':0,'offset':99}");
-      waitUntil(
-          "the cursor passes the last marker",
-          () ->
-              client.sendWithRetries("POST", "/v1/kafka/skips", skip).body().contains("offset 6"));
-      String erasure = formatJson("{'table':'t','columns':['note'],'keys':[['1']]}");
-      client.sendWithRetries("POST", "/v1/erasure", erasure).requireStatus(200);
-      waitUntil(
-          "the erasure is complete",
-          () -> client.getPath("/v1/erasure").body().contains("complete"));
-      cluster.killAllNodes();
-      for (Path file : Directories.listFiles(cluster.getLakeDirectory())) {
-        assertThat(Files.readString(file, ISO_8859_1).contains(secret)).as("%s", file).isFalse();
-      }
     }
   }
 
@@ -440,6 +322,11 @@ class KafkaFaultTest {
     return createBuilder("--kafka-json=rows=t").startCluster();
   }
 
+  private Cluster.Builder createDebeziumBuilder(String topic) throws IOException {
+    return createBuilder("--kafka-debezium=" + topic + "=t")
+        .addNodeArguments("--kafka-offset-versions", topic);
+  }
+
   private Cluster.Builder createBuilder(String topicOption) throws IOException {
     return Cluster.builder("kafka-fault")
         .setSchema(Files.writeString(directory.resolve("schema.sql"), SCHEMA))
@@ -453,9 +340,7 @@ class KafkaFaultTest {
   }
 
   private static String formatChange(int id, String note) {
-    return formatJson(
-        "{'op':'c','after':{'id':%d,'kind':1,'note':'%s'},'source':{'lsn':%d,'txId':%1$d,'sequence':'[null]'}}",
-        id, note, 100 * id);
+    return formatJson("{'op':'c','after':{'id':%d,'kind':1,'note':'%s'}}", id, note);
   }
 
   private static String formatKey(int id) {

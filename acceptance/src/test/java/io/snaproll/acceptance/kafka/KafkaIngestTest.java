@@ -22,8 +22,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,12 +29,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -59,21 +54,13 @@ class KafkaIngestTest {
       broker.createTopic(topic, 2, Map.of());
       builder.addNodeArguments("--kafka-json", topic + "=orders");
     }
-    for (String topic : List.of("changes", "replayed")) {
-      broker.createTopic(
-          topic,
-          1,
-          Map.of(
-              "cleanup.policy", "compact", "segment.ms", "100", "min.cleanable.dirty.ratio", "0"));
-      builder.addNodeArguments("--kafka-debezium", topic + "=orders");
-    }
+    broker.createTopic("changes", 1, Map.of());
+    builder.addNodeArguments("--kafka-debezium", "changes=orders");
     broker.createTopic("extended", 1, Map.of());
     builder.addNodeArguments(
         "--kafka-json=extended=orders",
         "--kafka-skip-unknown=extended",
         "--kafka-epoch-unit=extended=milliseconds");
-    broker.createTopic("exactly-once", 1, Map.of());
-    builder.addNodeArguments("--kafka-debezium", "exactly-once=orders");
     builder.addNodeArguments("--kafka-config", broker.writeClientConfig(Map.of()));
     cluster = builder.startCluster();
     client = cluster.getClient(0);
@@ -223,81 +210,23 @@ class KafkaIngestTest {
   }
 
   @Test
-  void appliesDebeziumChangesOfACompactedTopicAndStopsAtATruncate() {
-    produceChange("a", "r", 500, 1);
-    produceChange("b", "r", 500, 10);
-    produceChange("a", "u", 490, 2);
-    produceChange("c", "c", 600, 100);
-    produceChange("c", "u", 610, 200);
-    produceChange("c", "c", 600, 100);
+  void appliesDebeziumChangesByTheirVersionColumnAndStopsAtATruncate() {
+    produceChange("a", "r", 5, 1);
+    produceChange("b", "r", 5, 10);
+    produceChange("a", "u", 6, 2);
+    produceChange("c", "c", 7, 100);
+    produceChange("c", "u", 8, 200);
+    produceChange("c", "c", 7, 100);
     waitForTotal(client, 3, 212);
-    waitUntil(
-        "the cursor passes the repeated change",
-        () -> postSkip("changes", 1000).body().contains("at offset 6"));
 
-    cluster.killAllNodes();
-    produceChange("b", "d", 700, 0);
+    produceChange("b", "d", 5, 10);
     produceKeyed("changes", formatKey("b"), null);
-    waitUntil(
-        "compaction removes the delete",
-        () -> {
-          produceChange("a", "u", 800, 3);
-          return readRecords("changes").stream().noneMatch(record -> record.offset() == 6);
-        });
-    cluster.startAllNodes();
-    waitForTotal(client, 2, 203);
+    waitForTotal(client, 2, 202);
 
-    long offset = produceKeyed("changes", "{}", formatJson("{'op':'t','source':{'lsn':900}}"));
-    produceChange("d", "c", 910, 1000);
+    long offset = produceKeyed("changes", "{}", formatJson("{'op':'t'}"));
+    produceChange("d", "c", 9, 1000);
     waitForStop("changes", offset, "truncated");
-    skipAndWaitForTotal("changes", offset, 3, 1203);
-  }
-
-  @Test
-  void appliesTheTombstoneAfterAnotherKeysDeleteAndIgnoresAReplayAfterASnapshotRead() {
-    produceChange("replayed", "1", "c", 100, 10);
-    produceChange("replayed", "2", "c", 200, 20);
-    produceChange("replayed", "3", "c", 300, 300);
-    produceChange("replayed", "1", "d", 400, 0);
-    waitForTotal(client, 2, 320);
-
-    assertThat(cluster.getNode(0).terminateProcess()).isZero();
-    produceKeyed("replayed", formatKey("1"), null);
-    produceChange("replayed", "2", "d", 500, 0);
-    produceKeyed("replayed", formatKey("2"), null);
-    waitUntil(
-        "compaction removes the tombstone of key 1 and the delete of key 2",
-        () -> {
-          produceChange("replayed", "1", "c", 600, 1000);
-          return readRecords("replayed").stream()
-              .noneMatch(record -> record.offset() == 4 || record.offset() == 5);
-        });
-    cluster.startAllNodes();
-    waitForStop("replayed", 4, "compaction has removed the last record");
-    skipAndWaitForTotal("replayed", 4, 2, 1300);
-
-    produceChange("replayed", "3", "u", 700, 333);
-    produceChange("replayed", "4", "r", 800, 10_000);
-    produceChange("replayed", "3", "c", 300, 300);
-    produceChange("replayed", "5", "c", 900, 100_000);
-    waitForTotal(client, 4, 111_333);
-  }
-
-  @Test
-  void ignoresAReplayAcrossTransactionMarkers() {
-    try (KafkaProducer<String, String> producer =
-        broker.createProducer(Map.of("transactional.id", "connector"))) {
-      producer.initTransactions();
-      commitChange(producer, "1", 100, 10);
-      commitChange(producer, "3", 200, 300);
-      commitChange(producer, "3", 300, 333);
-      waitUntil(
-          "the cursor passes the last marker",
-          () -> postSkip("exactly-once", 1000).body().contains("at offset 6"));
-      commitChange(producer, "3", 200, 300);
-      commitChange(producer, "4", 400, 1000);
-    }
-    waitForTotal(client, 3, 1343);
+    skipAndWaitForTotal("changes", offset, 3, 1202);
   }
 
   @Test
@@ -319,7 +248,7 @@ class KafkaIngestTest {
       assertThat(readMetric(lenient.getClient(0), "snaproll_kafka_dead_letters_total"))
           .isPositive();
     }
-    assertThat(readRecords("rejected"))
+    assertThat(broker.readRecords("rejected"))
         .isNotEmpty()
         .allSatisfy(
             record -> {
@@ -413,28 +342,13 @@ class KafkaIngestTest {
     return formatJson("{'order_id':'%d%s'}", sellerId, orderId);
   }
 
-  private void produceChange(String orderId, String operation, long lsn, long amountCents) {
-    produceChange("changes", orderId, operation, lsn, amountCents);
-  }
-
-  private void produceChange(
-      String topic, String orderId, String operation, long lsn, long amountCents) {
-    produceKeyed(topic, formatKey(orderId), formatChange(orderId, operation, lsn, amountCents));
-  }
-
-  private void commitChange(
-      KafkaProducer<String, String> producer, String orderId, long lsn, long amountCents) {
-    String change = formatChange(orderId, "u", lsn, amountCents);
-    producer.beginTransaction();
-    await(producer.send(new ProducerRecord<>("exactly-once", formatKey(orderId), change)));
-    producer.commitTransaction();
-  }
-
-  private String formatChange(String orderId, String operation, long lsn, long amountCents) {
-    String row = createOrder(orderId, amountCents).replace("\"version\":1,", "");
-    return formatJson(
-        "{'%s':%s,'source':{'lsn':%d},'op':'%s'}",
-        operation.equals("d") ? "before" : "after", row, lsn, operation);
+  private void produceChange(String orderId, String operation, long version, long amountCents) {
+    String row = formatOrder(sellerId + orderId, version, sellerId, amountCents);
+    produceKeyed(
+        "changes",
+        formatKey(orderId),
+        formatJson(
+            "{'%s':%s,'op':'%s'}", operation.equals("d") ? "before" : "after", row, operation));
   }
 
   private static void produce(String topic, int partition, String... values) {
@@ -449,23 +363,5 @@ class KafkaIngestTest {
     try (KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
       return await(producer.send(new ProducerRecord<>(topic, key, value))).offset();
     }
-  }
-
-  private static List<ConsumerRecord<String, String>> readRecords(String topic) {
-    TopicPartition partition = new TopicPartition(topic, 0);
-    List<ConsumerRecord<String, String>> records = new ArrayList<>();
-    try (KafkaConsumer<String, String> consumer =
-        new KafkaConsumer<>(
-            broker.createProperties(Map.of("fetch.max.wait.ms", "10")),
-            new StringDeserializer(),
-            new StringDeserializer())) {
-      consumer.assign(Set.of(partition));
-      consumer.seekToBeginning(Set.of(partition));
-      long endOffset = consumer.endOffsets(Set.of(partition)).get(partition);
-      while (consumer.position(partition) < endOffset) {
-        consumer.poll(Duration.ofMillis(100)).forEach(records::add);
-      }
-    }
-    return records;
   }
 }

@@ -21,7 +21,7 @@ class Release1CursorsTest {
   private static final List<String> DEBEZIUM_TOPICS = List.of("postgres", "mysql");
 
   @Test
-  void dropsRepeatedChangesAndAppliesNewOnesFromLowerPositions() throws IOException {
+  void continuesAboveTheVersionsOfRelease1() throws IOException {
     try (KafkaBroker broker = new KafkaBroker(Release1Lake.ARCHIVE);
         KafkaProducer<String, String> producer = broker.createProducer(Map.of());
         Cluster cluster =
@@ -31,25 +31,18 @@ class Release1CursorsTest {
                 .addNodeArguments("--kafka-debezium", "postgres=postgres_payments")
                 .addNodeArguments("--kafka-debezium", "mysql=mysql_payments")
                 .addNodeArguments(
+                    "--kafka-offset-versions=postgres", "--kafka-offset-versions=mysql")
+                .addNodeArguments(
                     "--kafka-config", broker.writeClientConfig(Map.of("group.id", "upgraded")))
                 .startCluster()) {
       ApiClient client = cluster.getClient(0);
       for (String topic : DEBEZIUM_TOPICS) {
-        String repeated =
-            topic.equals("postgres")
-                ? "'sequence':'[\\'2500\\',\\'3000\\']','txId':4,'lsn':3000"
-                : "'gtid':'00000000-0000-0000-0000-000000000001:3','file':'binlog.000006','pos':3000";
-        String next =
-            topic.equals("postgres")
-                ? "'sequence':'[\\'6500\\',\\'1500\\']','txId':99,'lsn':1500"
-                : "'gtid':'00000000-0000-0000-0000-000000000002:1','file':'binlog.000001','pos':100";
         for (ProducerRecord<String, String> record :
             List.of(
                 new ProducerRecord<String, String>(topic, formatJson("{'id':4}"), null),
-                createChange(topic, 3, 300, repeated + ",'ts_ms':1799399523000"),
-                createChange(topic, 4, 444, next + ",'ts_ms':1799399527000"),
-                createChange(topic, 1, 1, next + ",'ts_ms':1799399527000"),
-                createChange(topic, 5, 555, next + ",'ts_ms':1799399527000"))) {
+                createChange(topic, 4, 444),
+                createChange(topic, 1, 1),
+                createChange(topic, 5, 555))) {
           KafkaBroker.await(producer.send(record));
         }
         String query = topic + "_amounts?seller_id=1&group_by=id";
@@ -67,12 +60,11 @@ class Release1CursorsTest {
   }
 
   private static ProducerRecord<String, String> createChange(
-      String topic, int id, int amountCents, String source) {
+      String topic, int id, int amountCents) {
     return new ProducerRecord<>(
         topic,
         formatJson("{'id':%d}", id),
         formatJson(
-            "{'after':{'id':%d,'seller_id':1,'amount_cents':%d},'source':{%s},'op':'u'}",
-            id, amountCents, source));
+            "{'after':{'id':%d,'seller_id':1,'amount_cents':%d},'op':'u'}", id, amountCents));
   }
 }

@@ -29,6 +29,8 @@ class Release2CursorsTest {
                 .addNodeArguments("--kafka-json", "orders=orders")
                 .addNodeArguments("--kafka-debezium", "postgres.shop.payments=postgres_payments")
                 .addNodeArguments("--kafka-debezium", "mysql.shop.payments=mysql_payments")
+                .addNodeArguments("--kafka-offset-versions=postgres.shop.payments")
+                .addNodeArguments("--kafka-offset-versions=mysql.shop.payments")
                 .addNodeArguments(
                     "--kafka-config", broker.writeClientConfig(Map.of("group.id", "upgraded")))
                 .startCluster()) {

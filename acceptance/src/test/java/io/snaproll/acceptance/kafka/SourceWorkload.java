@@ -24,7 +24,7 @@ import java.util.random.RandomGenerator;
  * commit count, so that a later change does not repair a wrong row.
  */
 final class SourceWorkload implements AutoCloseable {
-  static final List<String> TABLES = List.of("payments", "rekeyed", "compacted");
+  static final List<String> TABLES = List.of("payments", "compacted");
 
   /** The parameter is the type of a timestamp. */
   static final String COLUMNS =

@@ -44,6 +44,11 @@ final class KafkaEndpoints {
       throw new RequestException(
           ErrorCode.CONFLICT, "cursor %s is not stopped at offset %d".formatted(name, offset));
     }
+    if (!position.acceptsSkip()) {
+      throw new RequestException(
+          ErrorCode.CONFLICT,
+          "no skip can end the stop of cursor %s; the node's log has the remedy".formatted(name));
+    }
     if (position.getSkipCount() != (skipCount == null ? 0 : skipCount)) {
       throw new RequestException(
           ErrorCode.CONFLICT,

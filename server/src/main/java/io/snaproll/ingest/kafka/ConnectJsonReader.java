@@ -20,14 +20,23 @@ import tools.jackson.databind.node.MissingNode;
  * is most of a record, so it is parsed only when it changes. The consumer's thread owns it.
  */
 final class ConnectJsonReader {
-  static final ObjectReader READER =
+  private static final ObjectReader READER =
       Json.MAPPER.reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
   /** A key or value, and the schemas of its row's fields by name, if it has any. */
-  record Message(JsonNode payload, Map<String, JsonNode> fields, byte[] json) {
+  record Message(JsonNode payload, Map<String, JsonNode> fields, int schemaHash, byte[] json) {
     /** Returns a missing node if the message has no schema for {@code name}. */
     JsonNode getField(String name) {
       return fields.getOrDefault(name, MissingNode.getInstance());
+    }
+
+    /** Returns a hash of what, apart from its values, decides the bytes of a key. */
+    int hashSchema() {
+      int hash = schemaHash;
+      for (Map.Entry<String, JsonNode> entry : payload.properties()) {
+        hash = Objects.hash(hash, entry.getKey(), entry.getValue().getNodeType().name());
+      }
+      return hash;
     }
 
     /** A double prints as {@code 1.5E15}, whereas a decimal's exponent has a sign. */
@@ -43,6 +52,8 @@ final class ConnectJsonReader {
 
   private Map<String, JsonNode> wrapperFields = Map.of();
 
+  private int wrapperSchemaHash;
+
   Message readMessage(byte[] json) {
     int start = wrapperPrefix.length;
     if (start > 0
@@ -50,31 +61,19 @@ final class ConnectJsonReader {
         && json[json.length - 1] == '}'
         && Arrays.equals(json, 0, start, wrapperPrefix, 0, start)) {
       return new Message(
-          READER.readTree(json, start, json.length - 1 - start), wrapperFields, json);
+          READER.readTree(json, start, json.length - 1 - start),
+          wrapperFields,
+          wrapperSchemaHash,
+          json);
     }
     JsonNode root = READER.readTree(json);
     if (root.size() != 2 || !root.has("schema") || !root.has("payload")) {
-      return new Message(root, Map.of(), json);
+      return new Message(root, Map.of(), 0, json);
     }
     wrapperFields = indexFields(root.path("schema"));
+    wrapperSchemaHash = root.path("schema").toString().hashCode();
     wrapperPrefix = Arrays.copyOf(json, findPayloadOffset(json));
-    return new Message(root.path("payload"), wrapperFields, json);
-  }
-
-  /**
-   * Returns a hash of what, apart from its values, decides the bytes of a key. It omits the
-   * schema's name, which differs between tables that share a topic but no key, such as a table's
-   * partitions.
-   */
-  static int hashEncoding(Message key) {
-    int hash = 0;
-    for (Map.Entry<String, JsonNode> entry : key.payload().properties()) {
-      JsonNode field = key.getField(entry.getKey());
-      String type =
-          field.isMissingNode() ? entry.getValue().getNodeType().name() : field.toString();
-      hash = Objects.hash(hash, entry.getKey(), type);
-    }
-    return hash;
+    return new Message(root.path("payload"), wrapperFields, wrapperSchemaHash, json);
   }
 
   /** Returns 0 unless the schema comes first. */

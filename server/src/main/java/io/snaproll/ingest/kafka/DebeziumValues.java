@@ -11,7 +11,6 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
-import java.util.Set;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.BooleanNode;
@@ -22,7 +21,6 @@ import tools.jackson.databind.node.StringNode;
 final class DebeziumValues {
   private static final String UNAVAILABLE_VALUE = "__debezium_unavailable_value";
   private static final String DECIMAL_NAME = "org.apache.kafka.connect.data.Decimal";
-  private static final Set<String> TIMESTAMP_TYPES = Set.of("DATETIME", "TIMESTAMP", "TIMESTAMPTZ");
   private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]+={0,2}");
   private static final int MAX_DECIMAL_TEXT_LENGTH = 100;
   private static final int FLOAT_DIGIT_COUNT = 6;
@@ -64,25 +62,6 @@ final class DebeziumValues {
         && value.canConvertToLong()
         && value.longValue() < 0
         && (field.isMissingNode() || field.path("type").asString("").equals("int64"));
-  }
-
-  /** Returns the scale of a decimal, timestamp or integer field, or else Integer.MAX_VALUE. */
-  static int readMaxScale(JsonNode field) {
-    String name = field.path("name").asString("");
-    JsonNode parameters = field.path("parameters");
-    if (name.equals(DECIMAL_NAME)) {
-      return Integer.parseInt(parameters.path("scale").asString(""));
-    }
-    if (TIMESTAMP_TYPES.contains(getSourceType(field))) {
-      // PostgreSQL has the fraction digits as the scale, and MySQL as the length, if there are any.
-      String length = parameters.path("__debezium.source.column.length").stringValue("0");
-      return Integer.parseInt(
-          parameters.path("__debezium.source.column.scale").stringValue(length));
-    }
-    if (name.endsWith("Timestamp")) {
-      return name.endsWith(".Timestamp") ? 3 : Integer.MAX_VALUE;
-    }
-    return field.path("type").asString("").startsWith("int") ? 0 : Integer.MAX_VALUE;
   }
 
   /** Returns empty text unless column.propagate.source.type selects the field's column. */
@@ -144,7 +123,7 @@ final class DebeziumValues {
     }
     String text = value.stringValue();
     if (name.equals(DECIMAL_NAME)) {
-      return decodeDecimal(text, readMaxScale(field));
+      return decodeDecimal(text, Integer.parseInt(field.at("/parameters/scale").asString("")));
     }
     if (!field.path("type").asString("").equals("string")
         && text.length() % 4 == 0

@@ -131,7 +131,7 @@ public final class KafkaIngest implements AutoCloseable {
           "--kafka-config: " + Throwables.getRootCause(e).getMessage(), e);
     }
     topics = new Topics(admin);
-    partitions = new Partitions(cluster, settings, consumer, admin, topics, deadLetters);
+    partitions = new Partitions(cluster, settings, consumer, topics, deadLetters);
   }
 
   /** Takes partitions once {@code ready}, so that a node that catches up holds nothing. */
@@ -223,7 +223,7 @@ public final class KafkaIngest implements AutoCloseable {
     if (pendingBytes >= maxPendingBytes
         || (commit.isDone() && environment.monotonicMillis() >= nextCommitMillis)) {
       awaitCommit();
-      partitions.openReaders();
+      partitions.openReaders(this::addBatch);
       startCommit();
     }
     keyDeserializer.startPoll(maxPendingBytes / 2);

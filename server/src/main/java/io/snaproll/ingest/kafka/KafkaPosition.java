@@ -7,10 +7,11 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.snaproll.common.Json;
 import io.snaproll.common.RequestException;
-import io.snaproll.ingest.kafka.DeleteRetentions.Compaction;
+import io.snaproll.ingest.kafka.migration.LegacyDebeziumState;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +25,8 @@ import tools.jackson.databind.node.ObjectNode;
 @JsonAutoDetect(fieldVisibility = Visibility.ANY)
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public final class KafkaPosition {
-  static final String CURSOR_PREFIX = "kafka/";
-  private static final int FORMAT_VERSION = 3;
+  private static final String CURSOR_PREFIX = "kafka/";
+  private static final int FORMAT_VERSION = 4;
 
   record RecordDigest(long offset, long hash) {
     static RecordDigest compute(ConsumerRecord<byte[], byte[]> record) {
@@ -56,11 +57,9 @@ public final class KafkaPosition {
   /** Of the reason of the last stop at {@link #offset}, unless a skip has ended that stop. */
   private @Nullable Integer stopHash;
 
-  /** The topic's settings at the stops since the partition's end; later ones restore no record. */
-  private @Nullable Compaction stopCompaction;
-
-  /** The settings that the last check has used. */
-  private transient @Nullable Compaction checkedCompaction;
+  /** No skip can end that stop. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  private boolean stopUnskippable;
 
   /** An operator has accepted that stop, or any stop at this offset in formats 1 and 2. */
   boolean skipRequested;
@@ -69,18 +68,20 @@ public final class KafkaPosition {
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   private int skipCount;
 
-  /**
-   * When the Debezium partition was first read, or a loss of its deletes was last accepted. After
-   * an upgrade, a time before which no unread tombstone can have begun to expire.
-   */
-  @Nullable Long readStartMillis;
+  /** Whether the cursor has ever passed a record, so that the table may have its rows. */
+  boolean hasRows;
 
-  /** The cursor had format 2, and the records before it are still to be read for their keys. */
-  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-  boolean lacksZeroKeyColumns;
+  /** The table's other topics, whose versions an operator has accepted. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  Set<String> acceptedTopicIds = new TreeSet<>();
 
-  /** Null for plain JSON, and before the first record. */
+  /** Null for plain JSON. */
   @Nullable DebeziumState debezium;
+
+  /** Null once the topic is read with offsets as versions. */
+  @Nullable LegacyDebeziumState legacyDebezium;
+
+  private transient boolean earlierFormat;
 
   public static String formatCursorName(String table, String topic, long partition) {
     return formatCursorPrefix(table) + topic + "/" + partition;
@@ -88,6 +89,11 @@ public final class KafkaPosition {
 
   static String formatCursorPrefix(String table) {
     return CURSOR_PREFIX + table + "/";
+  }
+
+  static String parseTopicName(String cursorName) {
+    int end = cursorName.lastIndexOf('/');
+    return cursorName.substring(cursorName.lastIndexOf('/', end - 1) + 1, end);
   }
 
   static KafkaPosition createInitial(String topicId, long offset) {
@@ -106,20 +112,33 @@ public final class KafkaPosition {
           "a Kafka cursor has format=%d, and this release reads up to %d; upgrade the node"
               .formatted(formatVersion, FORMAT_VERSION));
     }
-    KafkaPosition position = Json.MAPPER.treeToValue(json, KafkaPosition.class);
-    long highestVersion = json.path("versions").path("highest").longValue(0);
-    if (formatVersion == 1 && highestVersion > 0) {
-      position.debezium = new DebeziumState();
-      position.debezium.sequencer.versions.inheritVersion(highestVersion);
+    if (formatVersion == FORMAT_VERSION) {
+      return Json.MAPPER.treeToValue(json, KafkaPosition.class);
     }
-    position.lacksZeroKeyColumns |=
-        formatVersion == 2 && position.debezium != null && !position.lacksChangeOrder();
+    LegacyDebeziumState legacy = LegacyDebeziumState.find(json);
+    KafkaPosition position =
+        Json.MAPPER.treeToValue(json.asObject().without("debezium"), KafkaPosition.class);
+    position.legacyDebezium = legacy;
+    position.hasRows = position.offset > 0 || position.lastRecord != null || legacy != null;
+    position.earlierFormat = true;
     return position;
   }
 
-  /** Returns whether the Debezium state is still that of format 1. */
-  boolean lacksChangeOrder() {
-    return debezium != null && debezium.runId == null && leaderEpoch == null;
+  boolean hasEarlierFormat() {
+    return earlierFormat;
+  }
+
+  DebeziumState getDebezium() {
+    return Objects.requireNonNull(debezium);
+  }
+
+  @Nullable Long findVersionBase() {
+    return debezium == null ? null : debezium.versionBase;
+  }
+
+  /** Returns whether the table may have rows whose versions a node has assigned. */
+  boolean hasAssignedVersions() {
+    return legacyDebezium != null || (hasRows && findVersionBase() != null);
   }
 
   public String encode() {
@@ -147,27 +166,15 @@ public final class KafkaPosition {
     return Objects.equals(stopHash, reason.hashCode());
   }
 
+  public boolean acceptsSkip() {
+    return !stopUnskippable;
+  }
+
   /** Withdraws a skip that was requested for another reason. */
-  void recordStop(String reason) {
-    stopHash = reason.hashCode();
+  void recordStop(PartitionStoppedException stop) {
+    stopHash = stop.getReason().hashCode();
+    stopUnskippable = !stop.isSkippable();
     skipRequested = false;
-    if (checkedCompaction != null && !checkedCompaction.assumed()) {
-      stopCompaction = checkedCompaction;
-    }
-  }
-
-  /** Returns the topic's {@code current} settings merged with those of the backlog's stops. */
-  Optional<Compaction> mergeCompaction(Optional<Compaction> current) {
-    Optional<Compaction> merged =
-        Stream.concat(current.stream(), Stream.ofNullable(stopCompaction))
-            .reduce(Compaction::merge);
-    checkedCompaction = merged.orElse(null);
-    return merged;
-  }
-
-  void recordPartitionEnd() {
-    stopCompaction = null;
-    checkedCompaction = null;
   }
 
   boolean tryConsumeSkip(String reason) {
@@ -185,11 +192,13 @@ public final class KafkaPosition {
     advance(last.offset() + 1, last.leaderEpoch().orElse(null));
     lastRecord = RecordDigest.compute(last);
     startOffset = null;
+    hasRows = true;
   }
 
   void advance(long nextOffset, @Nullable Integer nextLeaderEpoch) {
     skipCount = nextOffset == offset ? skipCount : 0;
     stopHash = null;
+    stopUnskippable = false;
     offset = nextOffset;
     leaderEpoch = nextLeaderEpoch;
     divergentOffset = null;

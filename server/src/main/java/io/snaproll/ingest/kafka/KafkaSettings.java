@@ -18,8 +18,15 @@ public record KafkaSettings(
     Map<String, String> properties,
     Map<String, Source> sourcesByTopic,
     @Nullable String deadLetterTopic) {
-  /** The table of a topic's records, which are Debezium envelopes or plain JSON rows. */
-  public record Source(String table, boolean debezium, ParseOptions options) {}
+  /** What a topic's records are, and where their rows' versions come from. */
+  public enum Format {
+    JSON,
+    DEBEZIUM,
+    DEBEZIUM_WITH_OFFSET_VERSIONS
+  }
+
+  /** The table of a topic's records. */
+  public record Source(String table, Format format, ParseOptions options) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSettings.class);
 
@@ -60,10 +67,6 @@ public record KafkaSettings(
 
   Source getSource(String topic) {
     return requireNonNull(sourcesByTopic.get(topic));
-  }
-
-  int countDebeziumTopics() {
-    return (int) sourcesByTopic.values().stream().filter(Source::debezium).count();
   }
 
   /** Returns the properties of the consumer, the producer and the admin client alike. */

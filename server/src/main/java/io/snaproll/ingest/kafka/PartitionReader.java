@@ -4,8 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.snaproll.common.RequestException;
-import io.snaproll.ingest.kafka.DebeziumDecoder.Output;
 import io.snaproll.ingest.kafka.KafkaPosition.RecordDigest;
+import io.snaproll.ingest.kafka.KafkaSettings.Format;
+import io.snaproll.ingest.kafka.migration.LegacyDebeziumState;
 import io.snaproll.ingest.parse.EventFormat;
 import io.snaproll.ingest.parse.EventParser;
 import io.snaproll.ingest.parse.ParseOptions;
@@ -16,17 +17,12 @@ import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
@@ -41,14 +37,11 @@ import org.slf4j.LoggerFactory;
 final class PartitionReader {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionReader.class);
 
-  /**
-   * How many offsets before a cursor of format 1 or 2 are read again for the state that it lacks.
-   */
-  private static final int RECOVERY_OFFSET_COUNT = 1_000;
-
   private final String cursorName;
   private final KafkaSettings.Source source;
   private final @Nullable DeadLetters deadLetters;
+  private final VersionRules versionRules;
+  private final TombstoneRetention tombstoneRetention;
   private final DebeziumDecoder debezium;
   private final Supplier<Schema> currentSchema;
   private final KafkaPosition position;
@@ -56,18 +49,15 @@ final class PartitionReader {
   /** The cursor's position once the commit in flight has succeeded. */
   private @Nullable String submittedPosition;
 
-  private int checkedSchemaVersion = -1;
-
   /** Whether the last record that was read is still to be fetched again. */
   private boolean expectsLastRecord;
-
-  private boolean keyRecoveryStarted;
 
   /** {@code currentSchema} returns a schema with every change from before the last poll. */
   PartitionReader(
       String cursorName,
       KafkaSettings.Source source,
-      DebeziumDecoder debezium,
+      VersionRules versionRules,
+      TombstoneRetention tombstoneRetention,
       Supplier<Schema> currentSchema,
       @Nullable DeadLetters deadLetters,
       @Nullable String committedPosition,
@@ -77,7 +67,9 @@ final class PartitionReader {
     this.deadLetters = deadLetters;
     this.submittedPosition = committedPosition;
     this.position = position;
-    this.debezium = debezium;
+    this.versionRules = versionRules;
+    this.tombstoneRetention = tombstoneRetention;
+    debezium = new DebeziumDecoder(versionRules);
     this.currentSchema = currentSchema;
   }
 
@@ -85,8 +77,37 @@ final class PartitionReader {
     return position;
   }
 
-  /** Returns where to fetch from: before the position, to check it or to recover the order. */
-  OffsetAndMetadata findFetchStart(LongSupplier firstOffset) {
+  /** Prepares the cursor for the topic's format, and writes the rows that wait in it. */
+  void applyFormat(Consumer<RowBatch> output) {
+    versionRules.applyFormat(position);
+    if (position.legacyDebezium != null) {
+      position.getDebezium().completeMillis = position.legacyDebezium.completeMillis();
+      writeWaitingRows(position.legacyDebezium, output);
+    }
+  }
+
+  /** Their version wins over the earlier release's, and loses to each record after the cursor. */
+  private void writeWaitingRows(LegacyDebeziumState legacy, Consumer<RowBatch> output) {
+    long version = requireNonNull(position.findVersionBase()) + Math.max(0, position.offset - 1);
+    List<String> rows = legacy.waitingRows();
+    for (int index = 0; index < rows.size(); index++) {
+      position.legacyDebezium = legacy.withWaitingRows(rows.subList(index, rows.size()));
+      Schema schema = currentSchema.get();
+      byte[] event = LegacyDebeziumState.encodeEvent(rows.get(index), version);
+      try {
+        parseRows(List.of(event), schema, findTable(schema), source.options()).forEach(output);
+      } catch (IllegalArgumentException e) {
+        consumeSkip(
+            "a row that an earlier release left in the cursor is invalid: %s. A skip drops it"
+                .formatted(e.getMessage()),
+            position.offset);
+      }
+    }
+    position.legacyDebezium = null;
+  }
+
+  /** Returns where to fetch from: before the position, to verify it. */
+  OffsetAndMetadata findFetchStart() {
     if (position.lastRecord != null) {
       expectsLastRecord = true;
       return new OffsetAndMetadata(
@@ -95,27 +116,7 @@ final class PartitionReader {
     if (position.startOffset != null) {
       return new OffsetAndMetadata(position.startOffset);
     }
-    if (position.lacksChangeOrder()) {
-      return new OffsetAndMetadata(findRecoveryStart(firstOffset));
-    }
     return new OffsetAndMetadata(position.offset, Optional.ofNullable(position.leaderEpoch), "");
-  }
-
-  private long findRecoveryStart(LongSupplier firstOffset) {
-    return Math.clamp(
-        firstOffset.getAsLong(), position.offset - RECOVERY_OFFSET_COUNT, position.offset);
-  }
-
-  /**
-   * Returns once from where to fetch the keys before a cursor of format 2, and otherwise null. A
-   * fetch from the cursor itself must have validated its leader epoch.
-   */
-  @Nullable Long startKeyRecovery(LongSupplier firstOffset) {
-    if (!position.lacksZeroKeyColumns || keyRecoveryStarted) {
-      return null;
-    }
-    keyRecoveryStarted = true;
-    return findRecoveryStart(firstOffset);
   }
 
   /**
@@ -146,109 +147,27 @@ final class PartitionReader {
     return last.offset() < firstOffset.getAsLong();
   }
 
-  /** Records a key update without its create, at which {@link #checkState} then stops. */
-  void updateLostCreates(Supplier<Map<String, Long>> endOffsetsByCursorName) {
-    if (position.debezium != null && position.debezium.splitUpdates.hasIncompleteUpdates()) {
-      updateState(state -> debezium.updateLostCreates(state, endOffsetsByCursorName));
-    }
-  }
-
-  /** See {@link InitialSnapshots#updateMissedSnapshot}. */
-  void updateMissedSnapshot(
-      Supplier<Set<InitialSnapshots.Snapshot>> snapshots, BooleanSupplier isAtEnd) {
-    if (position.debezium != null) {
-      position.debezium.initialSnapshots.updateMissedSnapshot(snapshots, isAtEnd);
-    }
-  }
-
   /** Throws {@link PartitionStoppedException} for a cause that no record has. */
-  void checkState(Schema schema) {
-    if (position.debezium == null) {
-      return;
+  void checkState() {
+    versionRules.applyFormat(position);
+    runOrAccept(() -> versionRules.checkOtherCursors(position));
+    if (position.debezium != null) {
+      tombstoneRetention.recordProgress(position);
     }
-    Runnable check =
-        () -> {
-          updateState(debezium::checkSource);
-          checkDeferredRows(schema);
-          requireNonNull(position.debezium).splitUpdates.checkLostCreate();
-          requireNonNull(position.debezium).initialSnapshots.checkMissedSnapshot();
-        };
+  }
+
+  /** Repeats {@code step} after a skip has accepted what stopped it. */
+  private void runOrAccept(Runnable step) {
     try {
-      check.run();
+      step.run();
     } catch (PartitionStoppedException e) {
-      Consumer<DebeziumState> acceptance = e.findAcceptance();
+      Consumer<KafkaPosition> acceptance = e.findAcceptance();
       if (acceptance == null) {
         throw e;
       }
-      consumeSkip(String.valueOf(e.getMessage()), position.offset);
-      updateState(acceptance);
-      check.run();
-    }
-  }
-
-  /** A view that was created after a row was deferred may overflow for it. */
-  private void checkDeferredRows(Schema schema) {
-    if (position.debezium == null || schema.version() == checkedSchemaVersion) {
-      return;
-    }
-    for (SourceRow row : position.debezium.sequencer.listDeferredRows()) {
-      try {
-        parseRows(List.of(row.encodeEvent(1)), schema, findTable(schema), source.options());
-      } catch (IllegalArgumentException e) {
-        throw new PartitionStoppedException(
-            "a row that waits for its order is invalid in the new schema: %s. A skip drops it"
-                .formatted(e.getMessage()),
-            accepted -> accepted.sequencer.removeDeferredRow(row));
-      }
-    }
-    checkedSchemaVersion = schema.version();
-  }
-
-  /**
-   * Stops if compaction may have removed a tombstone from the offsets that a fetch has passed.
-   * Kafka keeps one for delete.retention.ms after it has removed the key's earlier records. That
-   * was after the preceding record's time, and after the first read if a row of the key was read.
-   */
-  void checkDeleteRetention(
-      List<ConsumerRecord<byte[], byte[]>> records,
-      long nextOffset,
-      long lakeCreateTimeMillis,
-      long nowMillis) {
-    if (!source.debezium()) {
-      return;
-    }
-    if (position.readStartMillis == null) {
-      // Formats 1 and 2 lack both times. The lake's creation and the source's times precede them.
-      position.readStartMillis =
-          position.debezium == null
-              ? nowMillis
-              : Math.max(
-                  lakeCreateTimeMillis,
-                  position.debezium.sequencer.findSourceTimeMillis(nowMillis));
-    }
-    long startMillis =
-        Math.max(
-            position.readStartMillis,
-            position.debezium == null ? 0 : position.debezium.getMaxTimestampMillis());
-    long gapOffset = position.offset;
-    for (ConsumerRecord<byte[], byte[]> record : records) {
-      if (record.offset() <= gapOffset) {
-        gapOffset = Math.max(gapOffset, record.offset() + 1);
-        startMillis = Math.max(startMillis, record.timestamp());
-      }
-    }
-    if (gapOffset >= nextOffset || startMillis >= nowMillis) {
-      return;
-    }
-    Optional<Duration> retention = debezium.findDeleteRetention();
-    if (retention.isPresent() && nowMillis - startMillis > retention.get().toMillis()) {
-      consumeSkip(
-          ("offset %d is missing, and may be older than the topic's delete.retention.ms=%d, so"
-                  + " compaction may have removed deletes. A skip continues; delete the rows that"
-                  + " the source lacks")
-              .formatted(gapOffset, retention.get().toMillis()),
-          position.offset);
-      position.readStartMillis = nowMillis;
+      consumeSkip(e.getReason(), position.offset);
+      acceptance.accept(position);
+      step.run();
     }
   }
 
@@ -266,39 +185,36 @@ final class PartitionReader {
   /** Passes offsets without a record: compacted ones, transaction markers and aborted records. */
   void passGap(long nextOffset, @Nullable Integer leaderEpoch) {
     if (nextOffset > position.offset) {
+      checkGap();
       position.advance(nextOffset, leaderEpoch);
-      updateState(state -> state.recordGap());
     }
   }
 
-  /** Requires that the position is the end offset that the broker sent with the last fetch. */
-  void recordPartitionEnd(Schema schema, Consumer<RowBatch> output) {
-    position.recordPartitionEnd();
+  private void checkGap() {
     if (position.debezium != null) {
-      decodeRows(schema, output, (state, rows) -> state.sequencer.recordPartitionEnd(rows));
-    }
-  }
-
-  /** Like {@link #recordPartitionEnd}, if the partition has not grown for some seconds. */
-  void recordIdle(Schema schema, Consumer<RowBatch> output) {
-    if (position.debezium != null && position.debezium.sequencer.hasDeferredRows()) {
-      decodeRows(schema, output, (state, rows) -> state.sequencer.recordIdle(rows));
+      runOrAccept(() -> tombstoneRetention.checkGap(position));
     }
   }
 
   /** Continues at another position if an operator has asked for that, and otherwise throws. */
   void skipOrStop(String reason, String topicId, long nextOffset) {
     consumeSkip(reason, nextOffset);
+    boolean recreated = !topicId.equals(position.topicId);
+    if (recreated || nextOffset < position.offset) {
+      versionRules.raiseBase(position);
+    }
+    if (position.debezium != null) {
+      position.debezium.deletedKeyHash = null;
+      if (recreated) {
+        tombstoneRetention.restart(position.debezium);
+        position.acceptedTopicIds.add(position.topicId);
+        position.debezium.forgetPartitioning();
+      }
+    }
     position.topicId = topicId;
     position.advance(nextOffset, null);
     position.lastRecord = null;
     position.startOffset = nextOffset;
-    updateState(
-        state -> {
-          state.sequencer.recordLoss();
-          state.recordPassedRecord();
-          state.recordGap();
-        });
   }
 
   private void consumeSkip(String reason, long nextOffset) {
@@ -316,15 +232,8 @@ final class PartitionReader {
   /** Throws {@link PartitionStoppedException} with the position at the record that stops it. */
   void readRecords(
       List<ConsumerRecord<byte[], byte[]>> records, Schema schema, Consumer<RowBatch> output) {
-    List<ConsumerRecord<byte[], byte[]>> unread = new ArrayList<>(records.size());
-    for (ConsumerRecord<byte[], byte[]> record : records) {
-      if (record.offset() >= position.offset) {
-        unread.add(record);
-        position.lacksZeroKeyColumns = false;
-      } else if (position.lastRecord == null) {
-        recoverState(record, schema, output);
-      }
-    }
+    List<ConsumerRecord<byte[], byte[]>> unread =
+        records.stream().filter(record -> record.offset() >= position.offset).toList();
     // Only the current schema shows that a field is no column, or that a record is invalid.
     ParseOptions strictOptions = new ParseOptions(source.options().valueFormat(), false);
     if (unread.isEmpty() || tryParseRecords(unread, schema, strictOptions, output)) {
@@ -336,16 +245,6 @@ final class PartitionReader {
         passGap(record.offset(), record.leaderEpoch().orElse(null));
         readOrSkipRecord(record, current, findTable(current), output);
       }
-    }
-  }
-
-  private void recoverState(
-      ConsumerRecord<byte[], byte[]> record, Schema schema, Consumer<RowBatch> output) {
-    if (position.debezium != null) {
-      debezium.recoverZeroKeyColumns(findTable(schema), record, position.debezium);
-    }
-    if (!position.lacksZeroKeyColumns) {
-      decodeRows(schema, output, (state, rows) -> debezium.observeRecord(record, state, rows));
     }
   }
 
@@ -368,16 +267,13 @@ final class PartitionReader {
       Table table,
       Consumer<RowBatch> output) {
     try {
-      readRecord(record, schema, table, output);
+      runOrAccept(() -> readRecord(record, schema, table, output));
     } catch (PartitionStoppedException e) {
-      Consumer<DebeziumState> acceptance = e.findAcceptance();
-      consumeSkip(String.valueOf(e.getMessage()), record.offset() + (acceptance == null ? 1 : 0));
-      if (acceptance == null) {
-        passRecord(record, schema, output);
-      } else {
-        updateState(acceptance);
-        readRecord(record, schema, table, output);
+      if (!e.isSkippable() || !position.skipRequested || e.findAcceptance() != null) {
+        throw e;
       }
+      consumeSkip(e.getReason(), record.offset() + 1);
+      passRecord(record);
     }
   }
 
@@ -394,23 +290,15 @@ final class PartitionReader {
         throw new PartitionStoppedException(reason);
       }
       deadLetters.send(record, reason);
-      passRecord(record, schema, output);
+      passRecord(record);
     }
   }
 
-  private void passRecord(
-      ConsumerRecord<byte[], byte[]> record, Schema schema, Consumer<RowBatch> output) {
-    decodeRows(schema, output, (state, rows) -> debezium.passRecord(record, state, rows));
+  private void passRecord(ConsumerRecord<byte[], byte[]> record) {
+    if (position.debezium != null) {
+      debezium.passRecord(record, position.debezium);
+    }
     position.advancePast(List.of(record));
-  }
-
-  /** Has no effect on plain JSON, or if {@code update} throws. */
-  private void updateState(Consumer<DebeziumState> update) {
-    if (source.debezium()) {
-      DebeziumState state = debezium.copyState(position.debezium);
-      update.accept(state);
-      position.debezium = state;
-    }
   }
 
   /** Has no effect unless every record is valid. */
@@ -423,8 +311,20 @@ final class PartitionReader {
     for (ConsumerRecord<byte[], byte[]> record : records) {
       BinaryFormats.checkNotBinary(record.value());
     }
-    if (source.debezium()) {
-      decodeRows(schema, output, (state, rows) -> decodeRecords(records, table, state, rows));
+    if (position.debezium != null) {
+      if (records.getLast().offset() - position.offset >= records.size()) {
+        tombstoneRetention.checkGap(position);
+      }
+      DebeziumState state = position.debezium.copy();
+      List<byte[]> rows =
+          records.stream()
+              .flatMap(record -> Stream.ofNullable(debezium.decodeRecord(table, record, state)))
+              .toList();
+      parseRows(rows, schema, table, source.options()).forEach(output);
+      if (!position.hasRows) {
+        tombstoneRetention.restart(state);
+      }
+      position.debezium = state;
     } else if (records.stream().anyMatch(record -> record.value() == null)) {
       throw new IllegalArgumentException(
           "a tombstone has no version; a delete is a row with \"_deleted\": true");
@@ -433,39 +333,6 @@ final class PartitionReader {
           .forEach(output);
     }
     position.advancePast(records);
-  }
-
-  private void decodeRecords(
-      List<ConsumerRecord<byte[], byte[]>> records, Table table, DebeziumState state, Output rows) {
-    long expectedOffset = position.offset;
-    for (ConsumerRecord<byte[], byte[]> record : records) {
-      if (record.offset() > expectedOffset) {
-        state.recordGap();
-      }
-      expectedOffset = record.offset() + 1;
-      if (position.readStartMillis != null) {
-        debezium.checkKeyEncoding(table, record, position.readStartMillis, state);
-      }
-      debezium.decodeRecord(table, record, state, rows);
-    }
-  }
-
-  /** Like {@link #updateState}, for a step that may release rows. */
-  private void decodeRows(
-      Schema schema, Consumer<RowBatch> output, BiConsumer<DebeziumState, Output> step) {
-    checkDeferredRows(schema);
-    updateState(
-        state -> {
-          Output rows = new Output();
-          step.accept(state, rows);
-          Table table = findTable(schema);
-          parseRows(
-              rows.deferredRows.stream().map(row -> row.encodeEvent(1)).toList(),
-              schema,
-              table,
-              source.options());
-          parseRows(rows.events, schema, table, source.options()).forEach(output);
-        });
   }
 
   private Table findTable(Schema schema) {
@@ -500,10 +367,10 @@ final class PartitionReader {
 
   private String describeRowError(RequestException failure) {
     String reason = failure.detail().replaceFirst("^line \\d+: ", "");
-    if (!source.debezium() && reason.contains("is unknown in table")) {
+    if (source.format() == Format.JSON && reason.contains("is unknown in table")) {
       return reason + "; add the column, or start the node with --kafka-skip-unknown";
     }
-    return !source.debezium() && reason.endsWith("needs a unit")
+    return source.format() == Format.JSON && reason.endsWith("needs a unit")
         ? reason + "; start the node with --kafka-epoch-unit"
         : reason;
   }

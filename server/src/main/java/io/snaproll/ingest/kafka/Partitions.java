@@ -3,8 +3,8 @@ package io.snaproll.ingest.kafka;
 import static io.snaproll.ingest.kafka.Topics.REQUEST_TIMEOUT;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.MoreCollectors;
-import com.google.common.collect.Sets;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.Json;
 import io.snaproll.common.RequestException;
@@ -19,12 +19,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -45,11 +44,9 @@ import org.slf4j.LoggerFactory;
 final class Partitions {
   private static final Logger LOG = LoggerFactory.getLogger(Partitions.class);
   private static final long RETRY_INTERVAL_MILLIS = 3_000;
-  private static final long IDLE_MILLIS = 3_000;
 
   /** With {@code ofState}, no record is its cause, and opening the partition checks for it. */
-  private record Stop(
-      long offset, String reason, long retryMillis, boolean ofState, boolean assumesCompaction) {}
+  private record Stop(long offset, String reason, long retryMillis, boolean ofState) {}
 
   private record StopReport(String error, StopPosition position) {}
 
@@ -57,41 +54,36 @@ final class Partitions {
   private final KafkaSettings settings;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Topics topics;
-  private final DeleteRetentions deleteRetentions;
   private final @Nullable DeadLetters deadLetters;
 
   private Set<TopicPartition> assigned = Set.of();
   private final Map<TopicPartition, PartitionReader> readers = new HashMap<>();
   private final Map<TopicPartition, Stop> stops = new HashMap<>();
   private final Map<TopicPartition, StopReport> stopReports = new HashMap<>();
-  private final Map<TopicPartition, Long> idleDeadlinesMillis = new HashMap<>();
 
   private Map<String, Topic> topicsByName = Map.of();
 
   /** The next offset that the consumer returns, which may be before a reader's position. */
   private final Map<TopicPartition, Long> fetchOffsets = new HashMap<>();
 
-  /** Caches {@link #loadInitialSnapshots} until the next periodic check. */
-  private @Nullable Set<InitialSnapshots.Snapshot> initialSnapshots;
+  /** The committed cursors of each table by name, decoded once for all its partitions. */
+  private final Map<String, Map<String, KafkaPosition>> cursorsByTable = new HashMap<>();
 
   private final Metric connectionCountMetric;
   private Object connectionCount = 0;
   private boolean schemaCurrent;
-  private int checkedSchemaVersion;
   private long nextStateCheckMillis = Long.MIN_VALUE;
 
   Partitions(
       Cluster cluster,
       KafkaSettings settings,
       KafkaConsumer<byte[], byte[]> consumer,
-      Admin admin,
       Topics topics,
       @Nullable DeadLetters deadLetters) {
     this.cluster = cluster;
     this.settings = settings;
     this.consumer = consumer;
     this.topics = topics;
-    deleteRetentions = new DeleteRetentions(admin, cluster.environment(), REQUEST_TIMEOUT);
     this.deadLetters = deadLetters;
     connectionCountMetric =
         consumer.metrics().values().stream()
@@ -102,7 +94,6 @@ final class Partitions {
   /** Forgets all progress, so that each partition starts again at its cursor. */
   void closeReaders() {
     readers.clear();
-    idleDeadlinesMillis.clear();
     fetchOffsets.clear();
     consumer.pause(assigned);
   }
@@ -130,65 +121,72 @@ final class Partitions {
   }
 
   /** Opens new partitions and retries stopped ones. No commit may be in flight. */
-  void openReaders() {
+  void openReaders(Consumer<RowBatch> output) {
+    cursorsByTable.clear();
     long nowMillis = cluster.environment().monotonicMillis();
     stopReports.keySet().retainAll(stops.keySet());
     stops.forEach(this::reportStop);
     boolean checksStates = nowMillis >= nextStateCheckMillis;
     if (checksStates) {
       nextStateCheckMillis = nowMillis + RETRY_INTERVAL_MILLIS;
-      initialSnapshots = null;
+      topics.clearRetentions();
     }
     for (TopicPartition partition : assigned) {
       Stop stop = stops.get(partition);
       PartitionReader reader = readers.get(partition);
       if (reader == null) {
-        openReader(partition);
+        openReader(partition, output);
       } else if (stop != null
           && nowMillis >= stop.retryMillis
           && consumer.paused().contains(partition)
           && !reader.hasProgress()) {
         stops.put(
             partition,
-            new Stop(
-                stop.offset,
-                stop.reason,
-                nowMillis + RETRY_INTERVAL_MILLIS,
-                stop.ofState,
-                stop.assumesCompaction));
-        openReader(partition);
+            new Stop(stop.offset, stop.reason, nowMillis + RETRY_INTERVAL_MILLIS, stop.ofState));
+        openReader(partition, output);
       } else if (stop == null && checksStates) {
-        checkState(partition, cluster.lake().schema());
+        checkState(partition);
       }
     }
   }
 
   /** Two topics of a table may have begun at once, each before the other's first commit. */
-  private void checkState(TopicPartition partition, Schema schema) {
+  private void checkState(TopicPartition partition) {
     advance(
         partition,
         true,
         reader -> {
-          reader.updateLostCreates(() -> fetchEndOffsets(partition.topic()));
-          reader.updateMissedSnapshot(
-              this::loadInitialSnapshots,
-              () -> isAtEnd(partition) && fetchEndOffset(partition) <= reader.getPosition().offset);
-          reader.checkState(schema);
+          checkTableIsWritable(settings.getSource(partition.topic()).table());
+          reader.checkState();
           stops.computeIfPresent(partition, (_, stop) -> stop.ofState ? null : stop);
         });
   }
 
-  private Set<InitialSnapshots.Snapshot> loadInitialSnapshots() {
-    if (initialSnapshots == null) {
-      initialSnapshots =
-          InitialSnapshots.collectSnapshots(
-              cluster.state().findCursorPositions(KafkaPosition.CURSOR_PREFIX).values());
+  /** A refused commit would also hold back the node's other topics. */
+  private void checkTableIsWritable(String table) {
+    Optional<String> refusal =
+        cluster
+            .lake()
+            .schema()
+            .findTable(table)
+            .map(cluster.state().getSources()::findWriteRefusal);
+    if (refusal.isPresent()) {
+      throw PartitionStoppedException.createUnskippable(refusal.get());
     }
-    return initialSnapshots;
   }
 
-  private void openReader(TopicPartition partition) {
-    KafkaSettings.Source source = requireNonNull(settings.sourcesByTopic().get(partition.topic()));
+  private Map<String, KafkaPosition> loadCursors(String table) {
+    return cursorsByTable.computeIfAbsent(
+        table,
+        _ ->
+            new TreeMap<>(
+                Maps.transformValues(
+                    cluster.state().findCursorPositions(KafkaPosition.formatCursorPrefix(table)),
+                    KafkaPosition::decode)));
+  }
+
+  private void openReader(TopicPartition partition, Consumer<RowBatch> output) {
+    KafkaSettings.Source source = settings.getSource(partition.topic());
     String cursorName =
         KafkaPosition.formatCursorName(source.table(), partition.topic(), partition.partition());
     Topic topic = requireNonNull(topicsByName.get(partition.topic()));
@@ -197,25 +195,33 @@ final class Partitions {
         stored == null
             ? KafkaPosition.createInitial(topic.id(), fetchFirstOffset(partition))
             : KafkaPosition.decode(stored);
-    DebeziumDecoder debezium =
-        new DebeziumDecoder(
-            topic.partitionCount(),
-            settings.countDebeziumTopics(),
-            new CrossPartitionOrder(
-                source.table(),
-                partition.topic(),
-                partition.partition(),
-                prefix -> cluster.state().findCursorPositions(prefix)),
-            () -> deleteRetentions.find(partition.topic(), position),
-            timeMillis ->
-                deleteRetentions.mayBeCompactedSince(partition.topic(), position, timeMillis));
+    VersionRules versionRules =
+        new VersionRules(
+            partition.topic(),
+            topic,
+            source,
+            () -> Maps.filterKeys(loadCursors(source.table()), name -> !name.equals(cursorName)));
+    TombstoneRetention tombstoneRetention =
+        new TombstoneRetention(
+            () -> topics.findDeleteRetention(partition.topic()),
+            () -> fetchEndOffset(partition),
+            cluster.environment()::currentTimeMillis);
     readers.put(
         partition,
         new PartitionReader(
-            cursorName, source, debezium, this::fetchCurrentSchema, deadLetters, stored, position));
+            cursorName,
+            source,
+            versionRules,
+            tombstoneRetention,
+            this::fetchCurrentSchema,
+            deadLetters,
+            stored,
+            position));
     advance(
         partition,
+        true,
         reader -> {
+          reader.applyFormat(output);
           if (!position.topicId.equals(topic.id())) {
             reader.skipOrStop(
                 "the topic was recreated: its id is %s, not %s"
@@ -224,14 +230,14 @@ final class Partitions {
                 fetchFirstOffset(partition));
           }
           if (position.divergentOffset == null) {
-            seek(partition, reader.findFetchStart(() -> fetchFirstOffset(partition)));
+            seek(partition, reader.findFetchStart());
           } else {
             handleTruncation(partition, reader, position.divergentOffset);
           }
           consumer.resume(Set.of(partition));
         });
     if (!consumer.paused().contains(partition)) {
-      checkState(partition, cluster.lake().schema());
+      checkState(partition);
     }
   }
 
@@ -268,11 +274,6 @@ final class Partitions {
     connectionCount = connectionCountMetric.metricValue();
     boolean reconnected = !connectionCount.equals(previousConnectionCount);
     Schema schema = cluster.lake().schema();
-    if (schema.version() != checkedSchemaVersion) {
-      checkedSchemaVersion = schema.version();
-      Sets.difference(readers.keySet(), consumer.paused())
-          .forEach(partition -> checkState(partition, schema));
-    }
     Set<TopicPartition> paused = consumer.paused();
     for (TopicPartition partition : readers.keySet()) {
       if (paused.contains(partition)) {
@@ -281,9 +282,8 @@ final class Partitions {
       advance(
           partition,
           reader -> {
-            KafkaPosition position = reader.getPosition();
-            if (reconnected && (position.lastRecord != null || position.startOffset != null)) {
-              seek(partition, reader.findFetchStart(() -> fetchFirstOffset(partition)));
+            if (reconnected) {
+              seek(partition, reader.findFetchStart());
             } else {
               readPartition(partition, reader, records, schema, output);
             }
@@ -308,33 +308,9 @@ final class Partitions {
       handleTruncation(partition, reader, fetchFirstOffset(partition));
       return;
     }
-    Long recoveryOffset =
-        next == null ? null : reader.startKeyRecovery(() -> fetchFirstOffset(partition));
-    if (recoveryOffset != null) {
-      seek(partition, new OffsetAndMetadata(recoveryOffset));
-      return;
-    }
-    if (next != null) {
-      reader.checkDeleteRetention(
-          records,
-          next.offset(),
-          cluster.lake().config().createTimeMillis(),
-          cluster.environment().currentTimeMillis());
-    }
     reader.readRecords(records, schema, output);
-    long nowMillis = cluster.environment().monotonicMillis();
     if (next != null) {
-      idleDeadlinesMillis.remove(partition);
       reader.passGap(next.offset(), next.leaderEpoch().orElse(null));
-      if (isAtEnd(partition)) {
-        reader.recordPartitionEnd(cluster.lake().schema(), output);
-      }
-    } else if (nowMillis
-        >= idleDeadlinesMillis.computeIfAbsent(partition, _ -> nowMillis + IDLE_MILLIS)) {
-      idleDeadlinesMillis.remove(partition);
-      if (isAtEnd(partition)) {
-        reader.recordIdle(schema, output);
-      }
     }
   }
 
@@ -404,7 +380,6 @@ final class Partitions {
     Stop previous = stops.get(partition);
     KafkaPosition position = reader.getPosition();
     boolean skipRequested = position.skipRequested;
-    long assumptionCount = deleteRetentions.getAssumptionCount();
     try {
       step.accept(reader);
       if (previous != null
@@ -413,16 +388,14 @@ final class Partitions {
       }
     } catch (PartitionStoppedException e) {
       consumer.pause(Set.of(partition));
-      String reason = String.valueOf(e.getMessage());
       stops.put(
           partition,
           new Stop(
               position.offset,
-              reason,
+              e.getReason(),
               cluster.environment().monotonicMillis() + RETRY_INTERVAL_MILLIS,
-              ofState,
-              deleteRetentions.getAssumptionCount() > assumptionCount));
-      position.recordStop(reason);
+              ofState));
+      position.recordStop(e);
     }
   }
 
@@ -433,14 +406,10 @@ final class Partitions {
       return;
     }
     KafkaPosition position = reader.getPosition();
-    String table = requireNonNull(settings.sourcesByTopic().get(partition.topic())).table();
+    String table = settings.getSource(partition.topic()).table();
     StopReport report =
         new StopReport(
-            stop.assumesCompaction
-                ? stop.reason
-                    + ". The topic counts as compacted because the Kafka user lacks"
-                    + " DescribeConfigs on it; grant that first, which may end the stop"
-                : stop.reason,
+            stop.reason,
             new StopPosition(
                 table,
                 partition.topic(),
@@ -480,20 +449,6 @@ final class Partitions {
             .filter(partition -> !stops.containsKey(partition))
             .mapToLong(partition -> consumer.currentLag(partition).orElse(0))
             .sum());
-  }
-
-  /** Returns the end offset of each of the topic's partitions, by the name of its cursor. */
-  private Map<String, Long> fetchEndOffsets(String topic) {
-    String table = requireNonNull(settings.sourcesByTopic().get(topic)).table();
-    List<TopicPartition> partitions =
-        IntStream.range(0, requireNonNull(topicsByName.get(topic)).partitionCount())
-            .mapToObj(index -> new TopicPartition(topic, index))
-            .toList();
-    return consumer.endOffsets(partitions, REQUEST_TIMEOUT).entrySet().stream()
-        .collect(
-            Collectors.toMap(
-                end -> KafkaPosition.formatCursorName(table, topic, end.getKey().partition()),
-                Map.Entry::getValue));
   }
 
   private long fetchEndOffset(TopicPartition partition) {

@@ -7,12 +7,18 @@ import com.google.common.util.concurrent.UncheckedExecutionException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
 
 /** Asks the brokers for what the consumer does not expose. The consumer's thread owns it. */
 final class Topics {
@@ -20,7 +26,14 @@ final class Topics {
 
   record Topic(String id, int partitionCount) {}
 
+  /** A compacted topic's delete.retention.ms; {@code assumed} if the user may not read it. */
+  record DeleteRetention(long millis, boolean assumed) {}
+
+  private static final DeleteRetention KAFKA_DEFAULT =
+      new DeleteRetention(Duration.ofDays(1).toMillis(), true);
+
   private final Admin admin;
+  private final Map<String, Optional<DeleteRetention>> retentionsByTopic = new HashMap<>();
 
   Topics(Admin admin) {
     this.admin = admin;
@@ -45,6 +58,36 @@ final class Topics {
               }
             });
     return topics;
+  }
+
+  /** Returns nothing unless the topic is compacted. Cached until {@link #clearRetentions}. */
+  Optional<DeleteRetention> findDeleteRetention(String topic) {
+    return retentionsByTopic.computeIfAbsent(topic, this::fetchDeleteRetention);
+  }
+
+  void clearRetentions() {
+    retentionsByTopic.clear();
+  }
+
+  private Optional<DeleteRetention> fetchDeleteRetention(String topic) {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    DescribeConfigsOptions options =
+        new DescribeConfigsOptions().timeoutMs((int) REQUEST_TIMEOUT.toMillis());
+    try {
+      Map<ConfigResource, Config> configs =
+          Futures.getUnchecked(admin.describeConfigs(Set.of(resource), options).all());
+      Config config = requireNonNull(requireNonNull(configs).get(resource));
+      return Optional.ofNullable(config.get(TopicConfig.CLEANUP_POLICY_CONFIG))
+          .filter(policy -> policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT))
+          .map(_ -> config.get(TopicConfig.DELETE_RETENTION_MS_CONFIG))
+          .map(retention -> new DeleteRetention(Long.parseLong(retention.value()), false));
+    } catch (UncheckedExecutionException e) {
+      if (e.getCause() instanceof AuthorizationException) {
+        return Optional.of(KAFKA_DEFAULT);
+      }
+      throw new KafkaException(
+          "cannot read the configuration of topic " + topic + ": " + e.getCause(), e);
+    }
   }
 
   /** The consumer would continue in a recreated topic at the offsets of the old one. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.snaproll.ingest.kafka.KafkaSettings;
+import io.snaproll.ingest.kafka.KafkaSettings.Format;
 import io.snaproll.ingest.parse.ParseOptions;
 import io.snaproll.ingest.parse.Utf8Input;
 import io.snaproll.ingest.parse.ValueFormat;
@@ -50,6 +51,14 @@ final class KafkaOptions {
   private List<String> debeziumMappings = new ArrayList<>();
 
   @Option(
+      names = "--kafka-offset-versions",
+      paramLabel = "TOPIC",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Takes a Debezium topic's versions from its offsets; needs exactly-once support.")
+  private List<String> topicsWithOffsetVersions = new ArrayList<>();
+
+  @Option(
       names = "--kafka-dead-letter-topic",
       paramLabel = "TOPIC",
       description = "Takes invalid records, which otherwise stop their partition.")
@@ -76,10 +85,17 @@ final class KafkaOptions {
     debeziumMappings.forEach(mapping -> addSource(sources, "--kafka-debezium", mapping, true));
     for (String topic : Iterables.concat(topicsWithUnknownFields, epochUnitsByTopic.keySet())) {
       KafkaSettings.Source source = sources.get(topic);
-      if (source == null || source.debezium()) {
+      if (source == null || source.format() != Format.JSON) {
         throw new IllegalArgumentException(
             "--kafka-skip-unknown and --kafka-epoch-unit need a topic of --kafka-json, not "
                 + topic);
+      }
+    }
+    for (String topic : topicsWithOffsetVersions) {
+      KafkaSettings.Source source = sources.get(topic);
+      if (source == null || source.format() == Format.JSON) {
+        throw new IllegalArgumentException(
+            "--kafka-offset-versions needs a topic of --kafka-debezium, not " + topic);
       }
     }
     if (configFile == null && sources.isEmpty() && deadLetterTopic == null) {
@@ -107,7 +123,12 @@ final class KafkaOptions {
         new ParseOptions(
             new ValueFormat(null, null, epochUnitsByTopic.get(topic), null),
             topicsWithUnknownFields.contains(topic));
-    if (sources.put(topic, new KafkaSettings.Source(matcher.group(2), debezium, options)) != null) {
+    Format debeziumFormat =
+        topicsWithOffsetVersions.contains(topic)
+            ? Format.DEBEZIUM_WITH_OFFSET_VERSIONS
+            : Format.DEBEZIUM;
+    Format format = debezium ? debeziumFormat : Format.JSON;
+    if (sources.put(topic, new KafkaSettings.Source(matcher.group(2), format, options)) != null) {
       throw new IllegalArgumentException(option + " " + mapping + " repeats a topic");
     }
   }

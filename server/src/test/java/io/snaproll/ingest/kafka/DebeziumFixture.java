@@ -5,182 +5,133 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
+import io.snaproll.ingest.kafka.KafkaSettings.Format;
+import io.snaproll.ingest.kafka.KafkaSettings.Source;
+import io.snaproll.ingest.kafka.Topics.DeleteRetention;
+import io.snaproll.ingest.kafka.Topics.Topic;
 import io.snaproll.ingest.parse.ParseOptions;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.header.internals.RecordHeaders;
-import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
-/** Each record has a new reader, so whatever a later record depends on must be in the cursor. */
+/** A table and its cursors in memory. Each step opens a new reader, as after a restart. */
 abstract class DebeziumFixture {
-  private static final SchemaDefinition DEFINITION =
+  static final Schema SCHEMA =
       SchemaDefinition.capture(
-          """
-          CREATE TABLE t (id INTEGER NOT NULL PRIMARY KEY, v BIGINT NOT NULL, cents BIGINT)
-          WITH (version_column = 'v');
-          CREATE MATERIALIZED VIEW c AS SELECT cents, COUNT(*) AS n FROM t GROUP BY 1;
-          """);
-
-  static final String RUN_ID_HEADER = "__debezium.context.runId";
+              """
+              CREATE TABLE t (id INTEGER NOT NULL PRIMARY KEY, v BIGINT NOT NULL, cents BIGINT, due DATE)
+              WITH (version_column = 'v');
+              CREATE MATERIALIZED VIEW c AS SELECT cents, COUNT(*) AS n FROM t GROUP BY 1;
+              """)
+          .compile();
 
   record Row(long version, boolean deleted, String cents) {}
 
   final Map<Long, Row> rowsById = new TreeMap<>();
   final Map<String, String> cursorsByName = new HashMap<>();
-  final Map<String, String> headers = new HashMap<>();
-  Schema schema = DEFINITION.compile();
-  String keyFormat = "{'id':%d}";
-  String cursorTableName = "t";
+  Format format = Format.DEBEZIUM_WITH_OFFSET_VERSIONS;
   String topicName = "topic";
-  int partitionCount = 1;
-  int partition;
+  Topic topic = new Topic("id", 1);
+  String keyFormat = "{'id':%d}";
+  @Nullable DeleteRetention deleteRetention;
+  long nowMillis = 1_000_000;
+  long unreadOffsetCount;
   int gapOffsetCount;
-  long recordTimeMillis;
-  @Nullable Duration deleteRetention;
-  long maxCompactedTimeMillis = Long.MAX_VALUE;
 
-  static String formatPosition(String shape, int transactionId) {
-    long offset = 100L * transactionId;
-    return switch (shape) {
-      case "lsn" -> "'lsn':" + offset;
-      case "sequence" -> formatWal(transactionId, offset - 50, offset);
-      case "binlog" -> formatBinlog("", 6, offset, transactionId);
-      default -> formatBinlog("a:" + transactionId, 6, offset, transactionId);
-    };
-  }
+  /** Of the last step. */
+  int partition;
 
-  /** Returns the source of an incremental read, whose watermark is that transaction. */
-  static String formatReadPosition(String shape, int transactionId) {
-    return "'snapshot':'incremental',"
-        + (shape.equals("sequence")
-            ? formatSequence(100L * transactionId - 50)
-            : formatPosition(shape, transactionId));
-  }
-
-  /** Transactions commit in the order of their ids. */
-  static String formatWal(int transactionId, long previousCommitLsn, long lsn) {
-    return "'txId':%d,'ts_ms':%1$d,'sequence':'[%s,\\'%d\\']','lsn':%3$d"
-        .formatted(
-            transactionId,
-            previousCommitLsn == 0 ? "null" : "\\'" + previousCommitLsn + "\\'",
-            lsn);
-  }
-
-  /** Returns all that PostgreSQL's incremental reads have of their stream's position. */
-  static String formatSequence(long commitLsn) {
-    return "'sequence':'[\\'%d\\',\\'%1$d\\']'".formatted(commitLsn);
-  }
-
-  static String formatBinlog(String gtid, int fileNumber, long offset, long timeMillis) {
-    return "'gtid':'%s','file':'db.bin.%06d','pos':%d,'ts_ms':%d"
-        .formatted(gtid, fileNumber, offset, timeMillis);
-  }
-
-  void selectRun(int startMillis) {
-    headers.put(RUN_ID_HEADER, "00000000-%04x-7000-8000-000000000000".formatted(startMillis));
-  }
-
-  void readWithDefault(int id, String cents, String snapshot) {
+  void readChange(String operation, int id, int cents) {
     readRecord(
         id,
-        ("{'schema':{'fields':[{'field':'after','fields':[{'field':'cents','optional':true,'default':250}]}]},"
-             + "'payload':{'op':'c','after':{'id':%d,'cents':%s},'source':{'lsn':%1$d,'snapshot':%s}}}")
-            .formatted(id, cents, snapshot));
+        "{'op':'%s','%s':{'id':%d,'cents':%d,'due':null}}"
+            .formatted(operation, operation.equals("d") ? "before" : "after", id, cents));
   }
 
-  void readChange(String operation, int id, Number cents, String source) {
-    readRecord(id, formatChange(operation, id, cents, source));
-  }
-
-  static String formatChange(String operation, int id, Number cents, String source) {
-    return "{'op':'%s','%s':{'id':%d,'cents':%s},'source':{%s}}"
-        .formatted(operation, operation.equals("d") ? "before" : "after", id, cents, source);
+  int findPartition(int id) {
+    return Utils.toPositive(Utils.murmur2(encodeJson(keyFormat.formatted(id))))
+        % topic.partitionCount();
   }
 
   void readRecord(int id, @Nullable String value) {
+    readRecord(findPartition(id), id, value);
+  }
+
+  void readRecord(int recordPartition, int id, @Nullable String value) {
+    runStep(
+        recordPartition,
+        reader -> {
+          ConsumerRecord<byte[], byte[]> record =
+              new ConsumerRecord<>(
+                  topicName,
+                  partition,
+                  reader.getPosition().offset + gapOffsetCount,
+                  encodeJson(keyFormat.formatted(id)),
+                  value == null ? null : encodeJson(value));
+          reader.readRecords(List.of(record), SCHEMA, this::mergeRows);
+        });
+    gapOffsetCount = 0;
+  }
+
+  void openReader(int readerPartition) {
+    runStep(readerPartition, _ -> {});
+  }
+
+  void runStep(int stepPartition, Consumer<PartitionReader> step) {
+    partition = stepPartition;
+    String name = getCursorName();
     KafkaPosition position = decodeCursor();
-    ConsumerRecord<byte[], byte[]> record =
-        new ConsumerRecord<>(
-            "topic",
-            partition,
-            position.offset + gapOffsetCount,
-            recordTimeMillis,
-            TimestampType.CREATE_TIME,
-            0,
-            0,
-            encodeJson(keyFormat.formatted(id)),
-            encodeJson(value),
-            new RecordHeaders(),
-            Optional.empty());
-    gapOffsetCount = 0;
-    headers.forEach((name, text) -> record.headers().add(name, text.getBytes(UTF_8)));
-    PartitionReader reader = createReader(position);
-    reader.readRecords(List.of(record), schema, this::mergeRows);
-    cursorsByName.put(getCursorName(), reader.takeUpdate().position());
-    recordTimeMillis++;
-  }
-
-  void recordPartitionEnd() {
-    PartitionReader reader = createReader(decodeCursor());
-    reader.recordPartitionEnd(schema, this::mergeRows);
-    cursorsByName.put(getCursorName(), reader.takeUpdate().position());
-  }
-
-  void passGap() {
-    PartitionReader reader = createReader(decodeCursor());
-    reader.passGap(reader.getPosition().offset + gapOffsetCount, null);
-    gapOffsetCount = 0;
-    cursorsByName.put(getCursorName(), reader.takeUpdate().position());
-  }
-
-  void checkState() {
-    PartitionReader reader = createReader(decodeCursor());
-    reader.checkState(schema);
-    cursorsByName.put(getCursorName(), reader.takeUpdate().position());
-  }
-
-  void recordIdle() {
-    PartitionReader reader = createReader(decodeCursor());
-    reader.recordIdle(schema, this::mergeRows);
-    cursorsByName.put(getCursorName(), reader.takeUpdate().position());
-  }
-
-  PartitionReader createReader(KafkaPosition position) {
-    return new PartitionReader(
-        "cursor",
-        new KafkaSettings.Source("t", true, ParseOptions.DEFAULT),
-        new DebeziumDecoder(
-            partitionCount,
-            1,
-            new CrossPartitionOrder(
-                cursorTableName,
-                topicName,
-                partition,
-                prefix -> Maps.filterKeys(cursorsByName, name -> name.startsWith(prefix))),
-            () -> Optional.ofNullable(deleteRetention),
-            timeMillis -> deleteRetention != null && timeMillis <= maxCompactedTimeMillis),
-        () -> schema,
-        null,
-        null,
-        position);
+    Source source = new Source("t", format, ParseOptions.DEFAULT);
+    Map<String, KafkaPosition> otherCursors =
+        Maps.transformValues(
+            Maps.filterKeys(cursorsByName, other -> !other.equals(name)), KafkaPosition::decode);
+    PartitionReader reader =
+        new PartitionReader(
+            name,
+            source,
+            new VersionRules(topicName, topic, source, () -> otherCursors),
+            new TombstoneRetention(
+                () -> Optional.ofNullable(deleteRetention),
+                () -> position.offset + gapOffsetCount + unreadOffsetCount,
+                () -> nowMillis),
+            () -> SCHEMA,
+            null,
+            null,
+            position);
+    try {
+      reader.applyFormat(this::mergeRows);
+      if (!position.topicId.equals(topic.id())) {
+        reader.skipOrStop("recreated", topic.id(), 0);
+      }
+      reader.checkState();
+      step.accept(reader);
+    } catch (PartitionStoppedException e) {
+      position.recordStop(e);
+      throw e;
+    } finally {
+      cursorsByName.put(name, position.encode());
+    }
   }
 
   KafkaPosition decodeCursor() {
-    return KafkaPosition.decode(cursorsByName.getOrDefault(getCursorName(), "{}"));
+    String stored = cursorsByName.get(getCursorName());
+    return stored == null
+        ? KafkaPosition.createInitial(topic.id(), 0)
+        : KafkaPosition.decode(stored);
   }
 
-  String getCursorName() {
-    return KafkaPosition.formatCursorName(cursorTableName, topicName, partition);
+  private String getCursorName() {
+    return KafkaPosition.formatCursorName("t", topicName, partition);
   }
 
   private void mergeRows(RowBatch batch) {
@@ -217,13 +168,17 @@ abstract class DebeziumFixture {
 
   void assertStopAndSkip(String reason, Runnable read) {
     assertStop(reason, read);
-    KafkaPosition position = decodeCursor();
-    position.requestSkip();
-    cursorsByName.put(getCursorName(), position.encode());
+    requestSkip();
     read.run();
   }
 
-  private static byte @Nullable [] encodeJson(@Nullable String json) {
-    return json == null ? null : json.replace('\'', '"').getBytes(UTF_8);
+  void requestSkip() {
+    KafkaPosition position = decodeCursor();
+    position.requestSkip();
+    cursorsByName.put(getCursorName(), position.encode());
+  }
+
+  private static byte[] encodeJson(String json) {
+    return json.replace('\'', '"').getBytes(UTF_8);
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
+import io.snaproll.ingest.kafka.KafkaSettings.Format;
 import io.snaproll.ingest.parse.ParseOptions;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.RowBatch;
@@ -76,7 +77,11 @@ final class PartitionReaderTest {
       String value = "{'op':'d','before':{'id':%d},'source':{'lsn':%1$d}}".formatted(id);
       records.add(
           new ConsumerRecord<>(
-              "topic", 0, id - 1, null, encode(id == 901 ? "{" : value.replace('\'', '"'))));
+              "topic",
+              0,
+              id - 1,
+              encode("{\"id\":" + id + "}"),
+              encode(id == 901 ? "{" : value.replace('\'', '"'))));
       expected.add("deleted " + id);
     }
     PartitionReader reader = createReader(true);
@@ -117,7 +122,7 @@ final class PartitionReaderTest {
     ParseOptions options = new ParseOptions(ParseOptions.DEFAULT.valueFormat(), true);
     byte[] row = encode("{\"v\":1,\"id\":1,\"price\":1,\"fee\":250,\"other\":7}");
 
-    createReader(new KafkaSettings.Source("t", false, options), current)
+    createReader(new KafkaSettings.Source("t", Format.JSON, options), current)
         .readRecords(
             List.of(new ConsumerRecord<>("topic", 0, 0, null, row)), SCHEMA, this::addRows);
 
@@ -149,7 +154,7 @@ final class PartitionReaderTest {
             (offset, id) ->
                 fetched.add(createRecord(Long.parseLong(offset), Integer.parseInt(id))));
 
-    assertThat(reader.findFetchStart(() -> 0).offset()).isEqualTo(1);
+    assertThat(reader.findFetchStart().offset()).isEqualTo(1);
     assertThat(reader.verifyFetch(fetched, 4, () -> firstOffset)).isEqualTo(expected);
   }
 
@@ -158,7 +163,7 @@ final class PartitionReaderTest {
     PartitionReader reader = createReader(false);
     reader.passGap(2, null);
 
-    assertThat(reader.findFetchStart(() -> 0).offset()).isZero();
+    assertThat(reader.findFetchStart().offset()).isZero();
     assertThat(reader.verifyFetch(List.of(createRecord(2, 1)), 3, () -> 0)).isTrue();
     assertThat(reader.verifyFetch(List.of(createRecord(1, 1)), 2, () -> 0)).isFalse();
   }
@@ -194,23 +199,23 @@ final class PartitionReaderTest {
   }
 
   private static PartitionReader createReader(boolean debezium) {
-    return createReader(new KafkaSettings.Source("t", debezium, ParseOptions.DEFAULT), SCHEMA);
+    Format format = debezium ? Format.DEBEZIUM_WITH_OFFSET_VERSIONS : Format.JSON;
+    return createReader(new KafkaSettings.Source("t", format, ParseOptions.DEFAULT), SCHEMA);
   }
 
   private static PartitionReader createReader(KafkaSettings.Source source, Schema currentSchema) {
-    return new PartitionReader(
-        "cursor",
-        source,
-        new DebeziumDecoder(
-            1,
-            1,
-            new CrossPartitionOrder("t", "topic", 0, _ -> Map.of()),
-            Optional::empty,
-            _ -> false),
-        () -> currentSchema,
-        null,
-        null,
-        KafkaPosition.createInitial("id", 0));
+    PartitionReader reader =
+        new PartitionReader(
+            "cursor",
+            source,
+            new VersionRules("topic", new Topics.Topic("id", 1), source, Map::of),
+            new TombstoneRetention(Optional::empty, () -> 0, () -> 0),
+            () -> currentSchema,
+            null,
+            null,
+            KafkaPosition.createInitial("id", 0));
+    reader.applyFormat(_ -> {});
+    return reader;
   }
 
   /** Formats the values after the version that are not NULL. */
