@@ -26,7 +26,7 @@ public final class PostgresDatabase extends SourceDatabase {
   }
 
   /** Also creates the account of the nodes, which owns the tables but is no superuser. */
-  void startPrimary() {
+  public void startPrimary() {
     if (IS_ROOT) {
       runCommand(List.of("chown", UNPRIVILEGED_ID, directory.toString()));
     }
