@@ -7,12 +7,9 @@ import static io.snaproll.acceptance.Fixtures.changeSchema;
 import static io.snaproll.acceptance.Fixtures.commitOrders;
 import static io.snaproll.acceptance.Fixtures.formatDelete;
 import static io.snaproll.acceptance.Fixtures.formatOrder;
-import static io.snaproll.acceptance.Fixtures.queryDuckDb;
 import static io.snaproll.acceptance.Fixtures.querySellerTotal;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.github.luben.zstd.Zstd;
 import com.google.common.base.Stopwatch;
 import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
@@ -24,13 +21,8 @@ import io.snaproll.acceptance.harness.Waiting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -370,37 +362,8 @@ class EraseTest {
     return listFilesWithEmail(cluster.getDirectory());
   }
 
-  /** Lists {@code directory} again if a file is deleted, because another may have replaced it. */
   private static List<Path> listFilesWithEmail(Path directory) {
-    Set<Path> searchedFiles = new HashSet<>();
-    List<Path> matchingFiles = new ArrayList<>();
-    List<Path> newFiles;
-    do {
-      newFiles = Directories.listFiles(directory).stream().filter(searchedFiles::add).toList();
-      newFiles.stream()
-          .filter(file -> decodeFile(file).contains(EMAIL))
-          .forEach(matchingFiles::add);
-    } while (!newFiles.stream().allMatch(Files::exists));
-    return matchingFiles;
-  }
-
-  private static String decodeFile(Path file) {
-    try {
-      byte[] content = Files.readAllBytes(file);
-      String text = new String(content, ISO_8859_1);
-      if (file.toString().endsWith(".parquet")) {
-        return text + queryDuckDb("SET threads = 1", "FROM read_parquet('" + file + "')");
-      }
-      if (text.startsWith("snaproll change-log") && file.toString().contains("/changelog/")) {
-        byte[] payload =
-            Arrays.copyOfRange(content, text.indexOf('\n') + 1, content.length - Integer.BYTES);
-        return new String(Zstd.decompress(payload), ISO_8859_1);
-      }
-      return text;
-    } catch (IOException | SQLException e) {
-      assertThat(file).as("%s", e).doesNotExist();
-      return "";
-    }
+    return ValueSearch.listFilesWithText(directory, EMAIL);
   }
 
   private static String formatBuyer(String orderId, long version, String email) {

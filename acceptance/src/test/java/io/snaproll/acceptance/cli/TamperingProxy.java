@@ -12,13 +12,20 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
-/** An HTTP proxy in front of one node that rewrites the CSV export of the revenue view. */
+/** An HTTP proxy in front of one node that rewrites the CSV export of one view. */
 public final class TamperingProxy implements AutoCloseable {
   private final HttpServer server;
   private final ApiClient upstream;
+  private final String viewName;
   private final UnaryOperator<String> csvRewriter;
 
   public TamperingProxy(ApiClient upstream, UnaryOperator<String> csvRewriter) throws IOException {
+    this(upstream, "seller_daily_revenue", csvRewriter);
+  }
+
+  public TamperingProxy(ApiClient upstream, String viewName, UnaryOperator<String> csvRewriter)
+      throws IOException {
+    this.viewName = viewName;
     this.upstream = upstream;
     this.csvRewriter = csvRewriter;
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -35,7 +42,7 @@ public final class TamperingProxy implements AutoCloseable {
       String path = exchange.getRequestURI().toString();
       String requestBody = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
       Response response = upstream.sendWithRetries(exchange.getRequestMethod(), path, requestBody);
-      boolean isExport = path.contains("seller_daily_revenue") && path.contains("format=csv");
+      boolean isExport = path.contains(viewName) && path.contains("format=csv");
       byte[] body =
           (isExport ? csvRewriter.apply(response.body()) : response.body()).getBytes(UTF_8);
       for (String name : List.of("Content-Type", "Snapshot-Id")) {

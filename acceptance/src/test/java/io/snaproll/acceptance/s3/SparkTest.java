@@ -21,7 +21,6 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +38,6 @@ import tools.jackson.databind.json.JsonMapper;
 /** Submits the jar of the module {@code spark} to a local Spark, against real nodes. */
 @Order(3)
 class SparkTest {
-  private static final Path TARGET_DIRECTORY = Launcher.ROOT_DIRECTORY.resolve("spark/target");
   private static final Path SCHEMA_FILE =
       Launcher.ROOT_DIRECTORY.resolve("acceptance/src/test/resources/spark/schema.sql");
   private static final String LAKE_URI = "s3://" + MinioProcess.BUCKET + "/spark";
@@ -131,7 +129,8 @@ class SparkTest {
       ApiClient client = cluster.getClient(0);
       long snapshotId = Fixtures.commitOrders(client, Fixtures.formatOrder("a", 1, 1, 1_000_000));
       client.queryRollup("seller_daily_revenue?min_snapshot=" + snapshotId).requireStatus(200);
-      ProcessBuilder command = buildSubmit(cluster.getLakeDirectory().toString(), client);
+      ProcessBuilder command =
+          SparkSubmit.buildCommand(sparkDirectory, cluster.getLakeDirectory().toString(), client);
       Path file;
       try (Stream<Path> files =
           Files.list(cluster.getLakeDirectory().resolve("data/orders/small"))) {
@@ -140,7 +139,7 @@ class SparkTest {
       try (var proxy =
           new TamperingProxy(client, csv -> csv.replace(",1000000,0,", ",1000001,0,"))) {
         String lake = cluster.getLakeDirectory().toString();
-        ProcessBuilder tampered = buildSubmit(lake, client);
+        ProcessBuilder tampered = SparkSubmit.buildCommand(sparkDirectory, lake, client);
         Collections.replaceAll(tampered.command(), client.getUrl(), proxy.getUrl());
         Result result = Launcher.runToCompletion(tampered);
         assertThat(result.exitCode()).as("%s", result).isEqualTo(1);
@@ -199,7 +198,7 @@ class SparkTest {
   }
 
   private void assertEnginesAgree(MinioProcess minio, ApiClient client, String selection) {
-    ProcessBuilder command = buildSubmit(LAKE_URI, client);
+    ProcessBuilder command = SparkSubmit.buildCommand(sparkDirectory, LAKE_URI, client);
     command.command().add(selection);
     command.environment().putAll(minio.getEnvironment());
     Result actual = Launcher.runToCompletion(command);
@@ -214,31 +213,6 @@ class SparkTest {
     return Launcher.runCommandWithEnvironment(
         minio.getEnvironment(),
         Stream.concat(Stream.of(arguments), Stream.of("--lake", LAKE_URI)).toList());
-  }
-
-  private ProcessBuilder buildSubmit(String lakeUri, ApiClient client) {
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin/java").toString());
-    command.addAll(Launcher.SMALL_JVM_OPTIONS);
-    command.addAll(List.of("-XX:TieredStopAtLevel=1", "-Djava.io.tmpdir=" + sparkDirectory));
-    for (String name : List.of("java.lang.invoke", "java.nio", "sun.nio.ch", "sun.util.calendar")) {
-      command.add("--add-opens=java.base/" + name + "=ALL-UNNAMED");
-    }
-    command.addAll(List.of("-cp", TARGET_DIRECTORY + "/spark-home/jars/*"));
-    command.addAll(List.of("org.apache.spark.deploy.SparkSubmit", "--master", "local[2]"));
-    for (String setting :
-        List.of(
-            "ui.enabled=false",
-            "driver.host=127.0.0.1",
-            "sql.shuffle.partitions=3",
-            "snaproll.maxTaskEventCount=4000")) {
-      command.addAll(List.of("--conf", "spark." + setting));
-    }
-    command.add(TARGET_DIRECTORY + "/snaproll-spark.jar");
-    command.addAll(List.of("--lake", lakeUri, "--url", client.getUrl()));
-    ProcessBuilder builder = new ProcessBuilder(command).directory(sparkDirectory.toFile());
-    builder.environment().put("SPARK_LOCAL_IP", "127.0.0.1");
-    return builder;
   }
 
   private static void addColumnAndView(ApiClient client) {
