@@ -31,3 +31,13 @@ Only the chosen option was built, so the comparison is by reading.
 ## Evidence
 
 The simulation's 150 seeds with joins run the same faults as the others: kills, pauses, lost and old disks, deleted and corrupt derived data, splits, past tags and erasures.
+
+Requests of ten rows reached no size boundary, so those seeds also draw `SizeThresholds`. Seeds 1 to 150 and 1,000 to 1,400 passed at once, which could have meant that they check nothing. Three planted defects, on seeds 1 to 60, each failed:
+
+| defect | seen as |
+| --- | --- |
+| Lookups skip a snapshot's temporary runs | A wrong answer |
+| A subscription reads the buckets in either order | Replicas that compute different changes |
+| A removed row's page is not appended to its predecessor | A wrong answer |
+
+An operator bucket without input checkpoints every 4,096 snapshots, so it retains the change logs of up to twice as many.
