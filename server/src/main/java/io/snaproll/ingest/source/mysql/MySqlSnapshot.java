@@ -25,7 +25,7 @@ import java.util.function.Consumer;
  */
 final class MySqlSnapshot implements SourceSnapshot {
   private static final int CONNECTION_COUNT =
-      Math.min(8, Runtime.getRuntime().availableProcessors());
+      Math.min(4, Runtime.getRuntime().availableProcessors());
 
   private final List<MySqlConnection> connections;
   private final BlockingDeque<MySqlConnection> idleConnections;

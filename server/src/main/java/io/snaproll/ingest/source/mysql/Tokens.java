@@ -12,6 +12,9 @@ final class Tokens {
   private static final long ANSI_QUOTES = 1 << 2;
   private static final long NO_BACKSLASH_ESCAPES = 1 << 20;
 
+  /** It separates tokens in latin1 and similar character sets. */
+  private static final char NO_BREAK_SPACE = 0xA0;
+
   /** {@code keyword} is the upper-case text of a word or symbol, and empty if it was quoted. */
   private record Token(String text, String keyword) {}
 
@@ -48,7 +51,7 @@ final class Tokens {
       } else if (character == '`' || character == '"' || character == '\'') {
         boolean isName = character == '`' || (character == '"' && (sqlMode & ANSI_QUOTES) != 0);
         end = readQuoted(sql, start, !isName && (sqlMode & NO_BACKSLASH_ESCAPES) == 0, tokens);
-      } else if (character > ' ') {
+      } else if (character > ' ' && character != NO_BREAK_SPACE) {
         while (isWordPart(character) && end < sql.length() && isWordPart(sql.charAt(end))) {
           end++;
         }
@@ -152,7 +155,7 @@ final class Tokens {
   }
 
   private static boolean isWordPart(char character) {
-    return character > Ascii.MAX
+    return (character > Ascii.MAX && character != NO_BREAK_SPACE)
         || Character.isLetterOrDigit(character)
         || character == '_'
         || character == '$';

@@ -4,7 +4,9 @@ import static io.snaproll.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.snaproll.ingest.source.ChangeStream;
 import io.snaproll.ingest.source.SourceConnector;
+import io.snaproll.ingest.source.SourceStoppedException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -103,6 +105,41 @@ final class MySqlContinuityTest extends SharedServerTest {
   }
 
   @Test
+  void stopsAfterResetDuringDump() throws Exception {
+    server.executeSql("RESET BINARY LOGS AND GTIDS");
+    Follower follower = followOrders("");
+    try (SourceConnector connector = follower.createConnector();
+        ChangeStream stream = connector.openStream(1, follower.position)) {
+      server.executeSql(UPDATE);
+      waitUntil(() -> stream.readTransaction(follower, 100), Duration.ofSeconds(30));
+      follower.position = stream.checkPosition();
+      server.executeSql("RESET BINARY LOGS AND GTIDS" + ("; " + UPDATE).repeat(20));
+      assertThatThrownBy(
+              () -> waitUntil(() -> stream.readTransaction(follower, 100), Duration.ofSeconds(30)))
+          .isInstanceOfAny(IOException.class, SourceStoppedException.class);
+    }
+    follower.assertStreamStops("restored from a backup or reset");
+  }
+
+  @Test
+  void measuresLagAndUnreadLog() throws Exception {
+    Follower follower = followOrders("");
+    server.executeSql(UPDATE + "; DO SLEEP(0.3); " + UPDATE);
+    try (SourceConnector connector = follower.createConnector();
+        ChangeStream stream = connector.openStream(1, follower.position)) {
+      waitUntil(() -> stream.readTransaction(follower, 100), Duration.ofSeconds(30));
+      ChangeStream.Lag lag = stream.measureLag();
+      assertThat(lag.lagMillis()).isBetween(200L, 60_000L);
+      assertThat(lag.retainedLogBytes()).isBetween(200L, 1_000L);
+      waitUntil(
+          () ->
+              !stream.readTransaction(follower, 100)
+                  && stream.measureLag().equals(new ChangeStream.Lag(0, 0)),
+          Duration.ofSeconds(30));
+    }
+  }
+
+  @Test
   void failsOverOnlyToReplicaWithSameHistory(@TempDir Path directory) throws Exception {
     try (MySqlServer primary = new MySqlServer(directory.resolve("primary"));
         MySqlServer replica = new MySqlServer(directory.resolve("replica"))) {
@@ -130,6 +167,18 @@ final class MySqlContinuityTest extends SharedServerTest {
       waitForReplica(primary, replica);
       replica.executeSql("INSERT INTO orders VALUES (2, 20)");
       assertThat(follower.assertStreamEqualsCopy()).containsExactly("1|11", "2|20");
+
+      primary.executeSql(
+          """
+          CREATE TABLE items (%s, FOREIGN KEY (cents) REFERENCES orders (id) ON DELETE CASCADE);
+          INSERT INTO orders VALUES (7, 70), (8, 80); INSERT INTO items VALUES (1, 7), (2, 8)\
+          """
+              .formatted(COLUMNS));
+      Follower cascadeFollower = new Follower(primary, "items", COLUMNS).copyTable();
+      primary.executeSql("DELETE FROM orders WHERE id = 7");
+      waitForReplica(primary, replica);
+      cascadeFollower.connection = replica.createSettings("");
+      assertThat(cascadeFollower.assertStreamEqualsCopy()).containsExactly("2|8");
 
       // The replica's own write precedes this one in its log, but would follow it in the lake.
       primary.executeSql(UPDATE);

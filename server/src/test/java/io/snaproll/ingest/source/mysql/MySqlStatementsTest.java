@@ -91,6 +91,7 @@ final class MySqlStatementsTest extends SharedServerTest {
           TRUNCATE ~ /* other */ truncate `shop` . /* x */ orders
           TRUNCATE ~ USE mysql; SET sql_mode = 'ANSI_QUOTES'; TRUNCATE TABLE "shop"."orders"
           TRUNCATE ~ /*!80000 TRUNCATE */ /*!99999 other */ orders
+          TRUNCATE ~ SET NAMES latin1; SET @s = CONCAT('TRUNCATE TABLE', _latin1 X'A0', 'orders'); PREPARE s FROM @s; EXECUTE s
           TRUNCATE PARTITION ~ ALTER TABLE orders TRUNCATE PARTITION p0, p1
           dropped_partitions ~ ALTER TABLE orders ALGORITHM=INPLACE, DROP PARTITION p0
           EXCHANGE PARTITION ~ ALTER TABLE orders EXCHANGE PARTITION p0 WITH TABLE other
