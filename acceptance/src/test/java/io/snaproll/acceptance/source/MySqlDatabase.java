@@ -79,11 +79,17 @@ public final class MySqlDatabase extends SourceDatabase {
 
   @Override
   public void failOver() {
+    switchOver();
+    killPrimary();
+  }
+
+  /** Promotes the replica once it has everything, and leaves the primary running. */
+  void switchOver() {
     executeSql(PRIMARY, "SET GLOBAL super_read_only = ON");
     String gtidSet = executeSql(PRIMARY, "SELECT @@gtid_executed");
     assertThat(executeSql(REPLICA, "SELECT WAIT_FOR_EXECUTED_GTID_SET('" + gtidSet + "', 180)"))
         .isEqualTo("0");
     executeSql(REPLICA, "STOP REPLICA");
-    killPrimary();
+    activateReplica();
   }
 }

@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Order(3)
 final class MySqlFaultsTest {
   private static final String COLUMNS = "id BIGINT NOT NULL PRIMARY KEY, cents BIGINT";
   private static final String RANGES =

@@ -157,6 +157,11 @@ public abstract class SourceDatabase implements AutoCloseable {
 
   void killPrimary() {
     killServer(PRIMARY);
+    activateReplica();
+  }
+
+  /** New connections go to the replica, and the open ones stay. */
+  void activateReplica() {
     activeServerIndex = REPLICA;
   }
 

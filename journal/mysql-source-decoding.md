@@ -1,0 +1,35 @@
+# Decoding MySQL's binlog, without a JDBC driver
+
+## The driver
+
+| option | verdict |
+| --- | --- |
+| MySQL Connector/J | GPL-2.0 with an exception for free software; those who embed snaproll in a closed product could not use it. |
+| MariaDB Connector/J 4.0.0 | LGPL-2.1, which allows shipping it with conditions. Its TLS properties differ from those in users' URLs, and the binlog would still need TLS code of its own. |
+| The login of `mysql-binlog-connector-java` (Apache-2.0), and the text protocol | **Chosen.** Reading a result takes about 40 lines. Queries and dumps cannot differ in protection, and the copy gets the same bytes as the stream. |
+
+## The library
+
+Version 0.42.1 provides the login, the commands, GTID sets and GTID events. I read its other decoders, and do not use them:
+
+- It collects all events of a compressed transaction in a list, so the transaction must fit the heap.
+- It decodes enum labels without their character set.
+- It turns a zero date into NULL and 2^64 − 1 into −1, and its JSON text is not the server's, which a copy reads.
+
+`MySqlValuesTest` compares our decoders with the server's text for 2,000 random values of each type. Tables of character sets come from the server, because its latin1 is neither ISO 8859-1 nor Java's windows-1252.
+
+## Statements
+
+A search for the names of mapped tables is not enough: a statement can write through a view, trigger or function. So any write in statement format stops the source, and DDL must match a list of harmless forms.
+Seen on MySQL 9.6:
+
+- `REORGANIZE PARTITION` of a list silently deletes the rows whose values the new lists omit. Of ranges it is the usual way to add a partition, and is allowed.
+- A version comment that the server skipped is logged without its `!`, so the remaining ones are code.
+- Row events carry a flag if the server logs cascades. Checking that, not only the setting, also catches a period of `innodb_native_foreign_keys=ON` while no node was connected.
+
+`MODIFY` of a mapped column always stops, even if it only widens the type. Proving that harmless needs the earlier type, which the position does not hold.
+
+## A wrong guess about savepoints
+
+I expected the log to keep the rows that `ROLLBACK TO` undoes if the transaction also wrote a non-transactional table, and built a buffer that spilled to disk for all rows after a savepoint.
+With row format and GTIDs, MySQL 9.6 removed the undone rows in every case that I tried: MyISAM and MEMORY tables, temporary tables, and triggers. I deleted the buffer. A logged `ROLLBACK TO` after rows of a mapped table stops the source.
