@@ -25,6 +25,12 @@ public final class Fixtures {
   public static final String ORDERS_PATH = "/v1/tables/orders/events";
   public static final String NOON = "2027-01-05T12:00:00Z";
 
+  /** For {@link #changeSchema}. No node has the connection, so the source keeps copying. */
+  public static final String UNCONNECTED_SOURCE_DDL =
+      "CREATE TABLE followed (id BIGINT PRIMARY KEY, v BIGINT NOT NULL)"
+          + " WITH (version_column = \\u0027v\\u0027);"
+          + "CREATE SOURCE shop FROM MYSQL CONNECTION absent FOR TABLES (followed)";
+
   private static final AtomicLong NEXT_SELLER_ID = new AtomicLong(1_000_000);
   private static final Map<Integer, String> ERROR_CODES =
       Map.of(

@@ -55,8 +55,9 @@ public record Sources(List<SourceState> states, List<SourceGap> gaps) {
   /** Returns the first snapshot after all ended gaps of {@code view}, or 0. */
   public long findLastGapEnd(View view) {
     long endSnapshotId = 0;
+    List<Integer> tableIds = gaps.isEmpty() ? List.of() : listTableIds(view);
     for (SourceGap gap : gaps) {
-      if (gap.hasEnded() && gap.affects(listTableIds(view), view.id())) {
+      if (gap.hasEnded() && gap.affects(tableIds, view.id())) {
         endSnapshotId = Math.max(endSnapshotId, gap.endSnapshotId());
       }
     }

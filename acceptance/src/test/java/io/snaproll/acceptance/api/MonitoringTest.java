@@ -54,11 +54,7 @@ class MonitoringTest {
             .startCluster();
     // Some metrics exist only after the first report, or with a source.
     reportVerification(0, 0);
-    Fixtures.changeSchema(
-        cluster.getClient(0),
-        "CREATE TABLE followed (id BIGINT PRIMARY KEY, v BIGINT NOT NULL)"
-            + " WITH (version_column = \\u0027v\\u0027);"
-            + "CREATE SOURCE shop FROM MYSQL CONNECTION absent FOR TABLES (followed)");
+    Fixtures.changeSchema(cluster.getClient(0), Fixtures.UNCONNECTED_SOURCE_DDL);
   }
 
   @AfterAll

@@ -9,6 +9,7 @@ import static io.snaproll.acceptance.Fixtures.formatRefund;
 import static io.snaproll.acceptance.harness.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.acceptance.Fixtures;
 import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Launcher;
@@ -387,6 +388,8 @@ class DashboardTest {
       assertThat(browser.readText("#finance-placeholder")).contains("lacks the marketplace views");
       browser.findElement("#health-link").click();
       browser.waitUntilTextIs("#live-nodes", "1 of 1");
+      Fixtures.changeSchema(client, Fixtures.UNCONNECTED_SOURCE_DDL);
+      browser.waitUntilTextContains("#source-table", "shop Copying");
     }
   }
 

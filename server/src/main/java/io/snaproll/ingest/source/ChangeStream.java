@@ -8,7 +8,7 @@ import java.sql.SQLException;
  *
  * <p>A transaction without a change of a mapped table is delivered too, or a heartbeat in its
  * place, so that the position of an idle source advances and the server can release its log. The
- * lake commits such a position about every 10 s.
+ * lake commits such a position about every 5 s.
  */
 public interface ChangeStream extends AutoCloseable {
   /**

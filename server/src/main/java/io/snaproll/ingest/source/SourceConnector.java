@@ -36,7 +36,8 @@ public interface SourceConnector extends AutoCloseable {
 
   /**
    * Opens a snapshot for {@code verify}, which leaves nothing on the server once it is closed or
-   * the process dies. It includes every transaction that an open stream has delivered.
+   * the process dies. It includes every transaction that an open stream has delivered. Another
+   * thread reads it while the stream goes on.
    */
   SourceSnapshot openTemporarySnapshot() throws IOException, SQLException;
 

@@ -12,6 +12,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,7 +33,7 @@ final class SourceRunner {
   private final SourceState observedState;
   private final AtomicLong readRowCount = new AtomicLong();
   private final ExecutorService executor;
-  private volatile @Nullable SourceConnector connector;
+  private final AtomicReference<@Nullable SourceConnector> connector = new AtomicReference<>();
   private volatile boolean hasFailed;
 
   SourceRunner(
@@ -89,7 +90,7 @@ final class SourceRunner {
   /** Returns at once. The log refuses whatever the threads still do once another epoch begins. */
   void cancel() {
     executor.shutdownNow();
-    SourceConnector opened = connector;
+    SourceConnector opened = connector.getAndSet(null);
     if (opened != null) {
       Thread.ofVirtual().start(opened::close);
     }
@@ -111,7 +112,7 @@ final class SourceRunner {
     SourceStep lastStep;
     try {
       SourceConnector opened = connectorFactory.apply(settings);
-      connector = opened;
+      connector.set(opened);
       runPhase(task, opened);
       lastStep = new SourceStep.FinishCleanup(getEpoch());
     } catch (IOException | SQLException | RuntimeException | Error e) {

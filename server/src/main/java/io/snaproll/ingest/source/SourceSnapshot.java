@@ -27,6 +27,7 @@ public interface SourceSnapshot extends AutoCloseable {
    */
   String checkPosition() throws IOException, SQLException;
 
+  /** May be called twice. */
   @Override
   void close();
 }

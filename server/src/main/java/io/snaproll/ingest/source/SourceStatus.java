@@ -55,11 +55,12 @@ public record SourceStatus(
                   SourceService.findDeclaration(lake.getSchemas().schemas(), state)
                       .connectionName());
     }
+    boolean isVerifying = state.verification() != null && state.verification().result() == null;
     boolean isCurrent =
         isStreaming
             && hasOwner
             && error == null
-            && health.readRowCount() == 0
+            && (health.readRowCount() == 0 || isVerifying)
             && ageMillis <= MAX_SILENCE_MILLIS;
     return new SourceStatus(
         state.tables().name(),
