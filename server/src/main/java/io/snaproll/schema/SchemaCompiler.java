@@ -202,7 +202,7 @@ final class SchemaCompiler {
           ValueText.quote(statement.toString())
               + " is not supported; use CREATE TABLE"
               + (version == 0 ? "" : ", ALTER TABLE name ADD COLUMN, DROP MATERIALIZED VIEW name")
-              + ", CREATE MATERIALIZED VIEW, GRANT or REVOKE");
+              + ", CREATE MATERIALIZED VIEW, CREATE SOURCE, DROP SOURCE, GRANT or REVOKE");
     }
     tokens.expectEnd();
   }

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -20,6 +21,10 @@ import java.util.stream.IntStream;
 public record TableMapping(String schemaName, String tableName, Table table) {
   /** Marks a column of the database that the lake's table lacks. */
   public static final int IGNORED = -1;
+
+  /** Types whose values never differ only in trailing spaces. */
+  private static final Pattern PADDED_TYPE_NAME =
+      Pattern.compile("(bpchar|char|character|uuid)(\\(\\d+\\))?");
 
   /**
    * Returns the index of the lake's column for each of {@code sourceColumns}, or {@link #IGNORED}.
@@ -40,12 +45,41 @@ public record TableMapping(String schemaName, String tableName, Table table) {
       int sourceIndex = findName(names, column.name());
       if (sourceIndex >= 0) {
         requireConvertible(sourceColumns.get(sourceIndex), column);
-        requireDistinctKeys(sourceColumns.get(sourceIndex), i);
         columnIndexes[sourceIndex] = i;
       } else if (i < table.initialColumnCount()) {
         throw new SourceStoppedException(
             "%s has no column %s, which table %s declares; add it to the database"
                 .formatted(this, column.name(), table));
+      }
+    }
+    return columnIndexes;
+  }
+
+  /**
+   * Like {@link #mapColumns}, for columns with the catalog's type names. It also refuses a key
+   * column with which two rows of the database could get one key in the lake.
+   */
+  public int[] mapCatalogColumns(List<SourceColumn> sourceColumns) {
+    int[] columnIndexes = mapColumns(sourceColumns);
+    for (int i = 0; i < columnIndexes.length; i++) {
+      SourceColumn column = sourceColumns.get(i);
+      if (!table.keyColumnIndexes().contains(columnIndexes[i])) {
+        continue;
+      }
+      if (sourceColumns.stream()
+              .filter(c -> Ascii.equalsIgnoreCase(c.name(), column.name()))
+              .count()
+          > 1) {
+        throw new SourceStoppedException(
+            "%s has another column whose name differs from the key column %s only in case; rename it"
+                .formatted(this, column.name()));
+      }
+      if (table.isPadded(columnIndexes[i])
+          && column.kind() == SourceColumn.Kind.TEXT
+          && !PADDED_TYPE_NAME.matcher(column.typeName()).matches()) {
+        throw new SourceStoppedException(
+            "key column %s of %s has type %s, whose trailing spaces count; table %s needs a VARCHAR"
+                .formatted(column.name(), this, column.typeName(), table));
       }
     }
     return columnIndexes;
@@ -72,17 +106,6 @@ public record TableMapping(String schemaName, String tableName, Table table) {
       throw new SourceStoppedException(
           "column %s of %s has type %s, which cannot be stored in the %s of table %s"
               .formatted(sourceColumn.name(), this, sourceColumn.typeName(), column.type(), table));
-    }
-  }
-
-  /** Keys that differ only in their trailing spaces would be one key of a CHAR(n). */
-  private void requireDistinctKeys(SourceColumn sourceColumn, int columnIndex) {
-    if (table.isPadded(columnIndex)
-        && table.keyColumnIndexes().contains(columnIndex)
-        && sourceColumn.typeName().matches("(?i).*(var|text).*")) {
-      throw new SourceStoppedException(
-          "key column %s of %s has type %s, whose trailing spaces count; table %s needs a VARCHAR"
-              .formatted(sourceColumn.name(), this, sourceColumn.typeName(), table));
     }
   }
 

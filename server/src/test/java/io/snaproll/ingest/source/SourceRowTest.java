@@ -69,10 +69,22 @@ final class SourceRowTest {
         .containsExactly(TableMapping.IGNORED, TableMapping.IGNORED, 1);
     assertThatThrownBy(() -> createMapping("id BIGINT PRIMARY KEY").mapColumns(columns))
         .hasMessageContaining("has type text, which cannot be stored in the BIGINT");
-    assertThatThrownBy(() -> createMapping("id CHAR(9) PRIMARY KEY").mapColumns(columns))
-        .hasMessageContaining("whose trailing spaces count");
     assertThatThrownBy(() -> createMapping("other BIGINT PRIMARY KEY").mapColumns(columns))
         .hasMessageContaining("has no column other");
+  }
+
+  @Test
+  void refusesAKeyColumnThatCouldMergeRows() {
+    TableMapping mapping = createMapping("id CHAR(9) PRIMARY KEY");
+    SourceColumn padded = new SourceColumn("id", "character(9)", Kind.TEXT);
+    SourceColumn domain = new SourceColumn("id", "shop.code", Kind.TEXT);
+    SourceColumn upperCase = new SourceColumn("ID", "character(9)", Kind.TEXT);
+
+    assertThat(mapping.mapCatalogColumns(List.of(padded))).containsExactly(1);
+    assertThatThrownBy(() -> mapping.mapCatalogColumns(List.of(domain)))
+        .hasMessageContaining("whose trailing spaces count");
+    assertThatThrownBy(() -> mapping.mapCatalogColumns(List.of(upperCase, padded)))
+        .hasMessageContaining("only in case");
   }
 
   private static TableMapping createMapping(String columns) {

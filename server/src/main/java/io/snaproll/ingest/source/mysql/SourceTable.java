@@ -40,7 +40,7 @@ final class SourceTable {
     this.estimatedRowCount = estimatedRowCount;
     this.hasCascades = hasCascades;
     int[] indexes =
-        mapping.mapColumns(allColumns.stream().map(CatalogColumn::describeColumn).toList());
+        mapping.mapCatalogColumns(allColumns.stream().map(CatalogColumn::describeColumn).toList());
     int[] mapped =
         IntStream.range(0, indexes.length)
             .filter(i -> indexes[i] != TableMapping.IGNORED)

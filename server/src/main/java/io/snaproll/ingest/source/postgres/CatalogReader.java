@@ -196,7 +196,8 @@ final class CatalogReader {
   }
 
   private List<Catalog.Column> readColumns(TableMapping mapping, List<Row> rows) {
-    int[] indexes = mapping.mapColumns(rows.stream().map(CatalogReader::toSourceColumn).toList());
+    int[] indexes =
+        mapping.mapCatalogColumns(rows.stream().map(CatalogReader::toSourceColumn).toList());
     mapping.requireKey(
         rows.stream().filter(row -> row.getBoolean(7)).map(row -> row.getText(1)).toList());
     List<Catalog.Column> columns = new ArrayList<>();
