@@ -23,6 +23,7 @@ paths:
         - { name: Load-Previous-Position, in: header, description: Absent if the load has no position yet., schema: { type: string } }
         - { name: Load-Position, in: header, schema: { type: string } }
         - { name: Load-On-Conflict, in: header, description: "With Load-Id, writes only the rows that change the table. The value decides about a row whose key has the same version with other values; `fail` gives 422.", schema: { type: string, enum: [fail, keep, replace] } }
+        - { name: Load-Fence, in: header, description: "With Load-On-Conflict, gives 409 unless the table's fence has this value.", schema: { type: string } }
       requestBody:
         required: true
         content:
@@ -172,6 +173,24 @@ paths:
                 required: [part_id]
                 properties:
                   part_id: { type: string }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/tables/{table}/load-fence:
+    get:
+      operationId: getLoadFence
+      summary: Returns the value that changes with the first request of each compared load of a table.
+      parameters:
+        - { name: table, in: path, required: true, schema: { type: string }, example: orders }
+      responses:
+        "200":
+          description: The value for Load-Fence, or null before the first load.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [fence]
+                properties:
+                  fence: { type: [string, "null"] }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/loads/{load_id}:

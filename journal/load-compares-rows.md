@@ -40,6 +40,10 @@ Every commit expects that cursor where it was before the comparison, and is othe
 
 The first version let such a commit wait 3 s for the fence, like any request whose cursor is behind. Of eight loads that started together, some then got 503. A moved fence now fails the commit at once.
 
+Comparing again does not protect against `replace`, which then writes the row anyway; nor can a node tell how long a request has waited in its socket. With a paused node, a killed load reverted a correction that
+followed its rerun, which release 3's `--reload` did not. Only the sender can show that it is still there. So under `replace` it reads the fence and names it in each request; after another load's start it gets 409, reads
+the fence again and resends. `fail` and `keep` do not pay that round trip, since their new comparison is safe.
+
 What remains is a write of the same key and version between a running load's comparison and its commit. The two are concurrent, and the later commit wins.
 
 ### Earlier lakes

@@ -101,10 +101,10 @@ public final class IngestPath {
     Cluster cluster = node.getCluster();
     RequestException costRefusal = findCostRefusal(cluster.lake().schema(), batches);
     if (costRefusal != null) {
-      return confirmConflict(cluster, update, costRefusal);
+      return confirmConflict(cluster, List.of(update), costRefusal);
     }
     return confirmPositionRefusal(
-        cluster, update, node.getIngest().submit(batches, List.of(update)));
+        cluster, List.of(update), node.getIngest().submit(batches, List.of(update)));
   }
 
   /** Like {@link #submitOrdered}, for only those rows that change the table. */
@@ -123,13 +123,13 @@ public final class IngestPath {
     }
     return confirmPositionRefusal(
         node.getCluster(),
-        chunk.cursorUpdate(),
+        chunk.listConditions(),
         node.getLoads()
             .loadChunk(chunk, (batches, updates) -> node.getIngest().submit(batches, updates)));
   }
 
   private static <T> CompletableFuture<T> confirmPositionRefusal(
-      Cluster cluster, CursorUpdate update, CompletableFuture<T> commit) {
+      Cluster cluster, List<CursorUpdate> conditions, CompletableFuture<T> commit) {
     return commit.exceptionallyCompose(
         failure -> {
           RequestException refusal = RequestException.from(failure);
@@ -138,7 +138,7 @@ public final class IngestPath {
           }
           return confirmConflict(
               cluster,
-              update,
+              conditions,
               RequestException.unavailable(
                   "the request could not commit at Load-Previous-Position in time; retry"));
         });
@@ -146,13 +146,13 @@ public final class IngestPath {
 
   /** Fails with the conflict at the end of the log, or without one with {@code otherRefusal}. */
   private static <T> CompletableFuture<T> confirmConflict(
-      Cluster cluster, CursorUpdate update, RequestException otherRefusal) {
+      Cluster cluster, List<CursorUpdate> conditions, RequestException otherRefusal) {
     return cluster
         .log()
         .syncOrFail()
         .thenApply(
             _ -> {
-              Outcome.Refused conflict = cluster.state().findCursorConflict(List.of(update));
+              Outcome.Refused conflict = cluster.state().findCursorConflict(conditions);
               throw conflict == null
                   ? otherRefusal
                   : new RequestException(conflict.code(), conflict.detail());
@@ -183,7 +183,7 @@ public final class IngestPath {
         + checkLoadValue("Load-Id", loadId);
   }
 
-  private static String checkLoadValue(String name, String value) {
+  public static String checkLoadValue(String name, String value) {
     if (!LOAD_VALUE.matcher(value).matches()) {
       throw RequestException.invalid(
           "%s %s does not match %s".formatted(name, ValueText.quote(value), LOAD_VALUE));

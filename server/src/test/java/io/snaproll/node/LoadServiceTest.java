@@ -114,6 +114,7 @@ final class LoadServiceTest {
         lineNumbers,
         ConflictPolicy.FAIL,
         IngestPath.createLoadUpdate(
-            Caller.LOCAL, loadId, position == 0 ? null : "" + (position - 1), "" + position));
+            Caller.LOCAL, loadId, position == 0 ? null : "" + (position - 1), "" + position),
+        null);
   }
 }

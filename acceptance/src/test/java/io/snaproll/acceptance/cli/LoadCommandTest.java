@@ -165,6 +165,44 @@ class LoadCommandTest {
   }
 
   @Test
+  void delayedRequestOfAKilledLoadRevertsNoCorrectionOfItsRerun() throws Exception {
+    Path file = Files.writeString(resolveFile("a.csv"), formatRows(3));
+    try (LoadProxy proxy = new LoadProxy(List.of(client), 0, Integer.MAX_VALUE)) {
+      Launcher.killProcessTree(startDelayedReplacement(proxy, file));
+      assertThat(runLoad("--on-conflict=replace", file).exitCode()).isZero();
+      commitOrders(client, formatOrder(sellerId + "-1", 1, sellerId, 100));
+
+      assertProblem(proxy.sendLastRefusedRequest(), 409, "load-fence");
+      assertSellerTotal(3, 102);
+    }
+  }
+
+  @Test
+  void replacesRowsAfterAnotherLoadHasStarted() throws Exception {
+    Path file = Files.writeString(resolveFile("a.csv"), formatRows(3));
+    try (LoadProxy proxy = new LoadProxy(List.of(client), 0, Integer.MAX_VALUE)) {
+      Process load = startDelayedReplacement(proxy, file);
+      assertThat(runLoad(Files.writeString(resolveFile("b.csv"), formatRows(2))).exitCode())
+          .isZero();
+      proxy.acceptAllPositions();
+
+      assertThat(load.waitFor()).isZero();
+      assertSellerTotal(3, 3);
+    }
+  }
+
+  private Process startDelayedReplacement(LoadProxy proxy, Path file) {
+    Process load =
+        Launcher.startCommand(
+            Launcher.SMALL_JVM_OPTIONS,
+            resolveFile("load.log"),
+            List.of(
+                "load", "--url", proxy.getUrl(), "--table=orders", "--on-conflict=replace", file));
+    Waiting.waitUntil("the load sends its rows", proxy::hasRefusedRequest);
+    return load;
+  }
+
+  @Test
   void commitsRequestsInTheOrderOfTheirPositions() {
     CompletableFuture<Response> early =
         CompletableFuture.supplyAsync(

@@ -1,6 +1,7 @@
 package io.snaproll.acceptance.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.sun.net.httpserver.HttpExchange;
@@ -14,6 +15,8 @@ import java.net.InetSocketAddress;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Distributes the requests of one load over some nodes. It refuses those beyond {@code
@@ -22,10 +25,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class LoadProxy implements AutoCloseable {
   private final HttpServer server;
   private final List<ApiClient> nodes;
-  private final int lastPosition;
+  private volatile int lastPosition;
   private final int lostReplyPosition;
   private final AtomicInteger requestCount = new AtomicInteger();
   private volatile boolean hasCommittedLastPosition;
+  private volatile @Nullable Supplier<Response> lastRefusedRequest;
 
   LoadProxy(List<ApiClient> nodes, int lastPosition, int lostReplyPosition) throws IOException {
     this.nodes = nodes;
@@ -45,28 +49,44 @@ final class LoadProxy implements AutoCloseable {
     return hasCommittedLastPosition;
   }
 
+  boolean hasRefusedRequest() {
+    return lastRefusedRequest != null;
+  }
+
+  /** Forwards it late, as a paused node would read it. */
+  Response sendLastRefusedRequest() {
+    return requireNonNull(lastRefusedRequest).get();
+  }
+
+  void acceptAllPositions() {
+    lastPosition = Integer.MAX_VALUE;
+  }
+
   private void forwardRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
       byte[] requestBody = exchange.getRequestBody().readAllBytes();
       String header = exchange.getRequestHeaders().getFirst("Load-Position");
       int position = header == null ? -1 : Integer.parseInt(header);
+      Supplier<Response> request =
+          () ->
+              nodes
+                  .get(requestCount.getAndIncrement() % nodes.size())
+                  .sendRequest(
+                      exchange.getRequestMethod(),
+                      exchange.getRequestURI().toString(),
+                      BodyPublishers.ofByteArray(requestBody),
+                      Maps.transformValues(
+                          Maps.filterKeys(
+                              exchange.getRequestHeaders(),
+                              name -> name.matches("Load-.*|Content-type")),
+                          List::getFirst),
+                      Waiting.DEFAULT_TIMEOUT);
       if (position > lastPosition) {
+        lastRefusedRequest = request;
         exchange.sendResponseHeaders(503, -1);
         return;
       }
-      Response response =
-          nodes
-              .get(requestCount.getAndIncrement() % nodes.size())
-              .sendRequest(
-                  exchange.getRequestMethod(),
-                  exchange.getRequestURI().toString(),
-                  BodyPublishers.ofByteArray(requestBody),
-                  Maps.transformValues(
-                      Maps.filterKeys(
-                          exchange.getRequestHeaders(),
-                          name -> name.matches("Load-.*|Content-type")),
-                      List::getFirst),
-                  Waiting.DEFAULT_TIMEOUT);
+      Response response = request.get();
       if (response.status() == 200 && position == lastPosition) {
         hasCommittedLastPosition = true;
       }

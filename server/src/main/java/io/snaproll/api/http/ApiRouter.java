@@ -154,6 +154,11 @@ public final class ApiRouter {
                 confirmRefusal((request, _) -> events.postEvents(request))),
             new Route(GET, "/v1/loads/*", WRITE_EVENTS, afterSync(events::getLoad)),
             new Route(
+                GET,
+                "/v1/tables/*/load-fence",
+                WRITE_EVENTS,
+                afterSync((_, name) -> events.getLoadFence(name))),
+            new Route(
                 POST,
                 "/v1/kafka/skips",
                 ADMINISTER,

@@ -15,6 +15,7 @@ import io.snaproll.ingest.IngestService;
 import io.snaproll.ingest.load.ConflictPolicy;
 import io.snaproll.ingest.load.LoadChunk;
 import io.snaproll.ingest.load.LoadCounts;
+import io.snaproll.ingest.load.LoadService;
 import io.snaproll.ingest.parse.EventFormat;
 import io.snaproll.ingest.parse.EventParser;
 import io.snaproll.ingest.parse.GzipInput;
@@ -40,7 +41,7 @@ import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** {@code POST /v1/tables/TABLE/events}, {@code POST /v1/events} and {@code GET /v1/loads/ID}. */
+/** {@code POST /v1/tables/TABLE/events}, {@code POST /v1/events}, and the cursors of loads. */
 final class EventEndpoints {
   static final long MAX_BODY_BYTES = 256L << 20;
   static final String IDEMPOTENCY_KEY = "Idempotency-Key";
@@ -58,6 +59,8 @@ final class EventEndpoints {
   record LoadAcknowledgement(long snapshotId, long rowCount, @JsonUnwrapped LoadCounts counts) {}
 
   record Load(@Nullable String position) {}
+
+  record LoadFence(@Nullable String fence) {}
 
   /** Only a request whose rows are compared has {@code lineNumbers}. */
   private record ParsedBody(
@@ -155,8 +158,9 @@ final class EventEndpoints {
     ConflictPolicy policy = LoadHeaders.findPolicy(headers);
     if (update != null && policy != null && table != null) {
       RowBatch rows = body.batches().isEmpty() ? new RowBatch(table) : body.batches().getFirst();
-      return IngestPath.submitCompared(
-              node, caller, new LoadChunk(rows, body.lineNumbers(), policy, update))
+      LoadChunk chunk =
+          new LoadChunk(rows, body.lineNumbers(), policy, update, LoadHeaders.findFence(headers));
+      return IngestPath.submitCompared(node, caller, chunk)
           .thenApply(
               commit ->
                   new LoadAcknowledgement(commit.snapshotId(), body.rowCount(), commit.counts()));
@@ -172,6 +176,12 @@ final class EventEndpoints {
   CompletableFuture<ApiResponse> getLoad(ApiRequest request, String loadId) {
     Load load = new Load(IngestPath.findLoadPosition(node, request.caller(), loadId));
     return ApiResponse.ofJson(HttpResponseStatus.OK, load).toFuture();
+  }
+
+  CompletableFuture<ApiResponse> getLoadFence(String tableName) {
+    Table table = TableEndpoint.getTable(node.getCluster().lake().schema(), tableName);
+    String fence = node.getCluster().state().findCursorPosition(LoadService.formatFenceName(table));
+    return ApiResponse.ofJson(HttpResponseStatus.OK, new LoadFence(fence)).toFuture();
   }
 
   /**

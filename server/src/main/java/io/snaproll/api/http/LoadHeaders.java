@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.snaproll.access.Caller;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.load.ConflictPolicy;
+import io.snaproll.ingest.load.LoadChunk;
 import io.snaproll.lake.CursorUpdate;
 import io.snaproll.node.IngestPath;
 import io.snaproll.schema.Table;
@@ -34,6 +35,9 @@ final class LoadHeaders {
       throw RequestException.invalid(
           ConflictPolicy.HEADER + " needs Load-Id, and the path /v1/tables/TABLE/events");
     }
+    if (findFence(headers) != null && findPolicy(headers) == null) {
+      throw RequestException.invalid(LoadChunk.FENCE_HEADER + " needs " + ConflictPolicy.HEADER);
+    }
   }
 
   static @Nullable CursorUpdate findUpdate(HttpHeaders headers, Caller caller) {
@@ -45,6 +49,11 @@ final class LoadHeaders {
             loadId,
             headers.get("Load-Previous-Position"),
             headers.get("Load-Position", ""));
+  }
+
+  static @Nullable String findFence(HttpHeaders headers) {
+    String value = headers.get(LoadChunk.FENCE_HEADER);
+    return value == null ? null : IngestPath.checkLoadValue(LoadChunk.FENCE_HEADER, value);
   }
 
   static @Nullable ConflictPolicy findPolicy(HttpHeaders headers) {

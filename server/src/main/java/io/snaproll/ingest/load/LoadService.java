@@ -11,6 +11,7 @@ import io.snaproll.merge.DistinctKeys;
 import io.snaproll.merge.VersionLookups;
 import io.snaproll.runtime.Environment;
 import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.Table;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -25,8 +26,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A comparison may be delayed for any time before its commit, as on a paused node. So each table
  * has a <em>fence</em>: a cursor that the first chunk of any load moves, and that every commit
- * expects where it was before the comparison. So a late chunk of an abandoned load cannot revert a
- * correction of what its rerun has loaded. A chunk that finds the fence moved is compared again.
+ * expects where it was before the comparison. A chunk that finds the fence moved is compared again,
+ * unless its sender has named the fence. A sender that replaces rows must do so, because a new
+ * comparison would write them too. So a late chunk of an abandoned load cannot revert a correction
+ * of what its rerun has loaded.
  *
  * <p>Any thread may call. The work is done on one thread, which never blocks.
  */
@@ -78,15 +81,27 @@ public final class LoadService {
             executor);
   }
 
+  /** Returns the name of the cursor that is the fence of {@code table}. */
+  public static String formatFenceName(Table table) {
+    return CursorUpdate.LOAD_FENCE_PREFIX + table.id();
+  }
+
   private void startAtPosition(Request request) {
     LakeState state = log.getState();
+    CursorUpdate fence = createFenceUpdate(request.chunk, state);
+    String expectedFence = request.chunk.expectedFence();
+    if (expectedFence != null && !expectedFence.equals(fence.expectedPosition())) {
+      // A fence never moves back, so waiting cannot help.
+      request.result.completeExceptionally(
+          new RequestException(ErrorCode.CONFLICT, "another load has moved " + fence.name()));
+      return;
+    }
     Outcome.Refused conflict = state.findCursorConflict(List.of(request.chunk.cursorUpdate()));
     if (conflict != null) {
       retryOrFail(request, new RequestException(conflict.code(), conflict.detail()));
       return;
     }
-    List<CursorUpdate> updates =
-        List.of(createFenceUpdate(request.chunk, state), request.chunk.cursorUpdate());
+    List<CursorUpdate> updates = List.of(fence, request.chunk.cursorUpdate());
     // The snapshot is read after the cursors, so it includes the commits that moved them.
     var _ =
         lookups
@@ -97,7 +112,7 @@ public final class LoadService {
   }
 
   private CursorUpdate createFenceUpdate(LoadChunk chunk, LakeState state) {
-    String name = CursorUpdate.LOAD_FENCE_PREFIX + chunk.rows().table().id();
+    String name = formatFenceName(chunk.rows().table());
     String position = state.findCursorPosition(name);
     return new CursorUpdate(
         name,

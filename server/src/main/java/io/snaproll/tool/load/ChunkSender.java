@@ -2,6 +2,7 @@ package io.snaproll.tool.load;
 
 import io.snaproll.common.Json;
 import io.snaproll.ingest.load.ConflictPolicy;
+import io.snaproll.ingest.load.LoadChunk;
 import io.snaproll.ingest.load.LoadCounts;
 import io.snaproll.tool.client.NodeClient;
 import java.io.IOException;
@@ -23,7 +24,9 @@ import tools.jackson.core.JacksonException;
 /**
  * Sends the chunks of one run, with several requests in flight. Each names the position before it,
  * so the lake commits them in order and at most once, however they are delayed or repeated. After a
- * failure the run's position tells which of them are committed. One thread uses it.
+ * failure the run's position tells which of them are committed. A request that replaces rows also
+ * names the table's fence, so after another load has started it commits only if this run is still
+ * there to send it again. One thread uses it.
  */
 final class ChunkSender {
   private static final int MAX_IN_FLIGHT_COUNT = 3;
@@ -33,6 +36,8 @@ final class ChunkSender {
   private static final Pattern ROW_ERROR = Pattern.compile("line (\\d+): (.*)");
 
   private record Load(@Nullable Long position) {}
+
+  private record LoadFence(String fence) {}
 
   private final class Request {
     final Chunk chunk;
@@ -50,7 +55,14 @@ final class ChunkSender {
       if (position > 0) {
         headers.put("Load-Previous-Position", Long.toString(position - 1));
       }
-      response = client.startPost(path, headers, chunk.body());
+      response = startPost();
+    }
+
+    CompletableFuture<HttpResponse<String>> startPost() {
+      if (fence != null) {
+        headers.put(LoadChunk.FENCE_HEADER, fence);
+      }
+      return client.startPost(path, headers, chunk.body());
     }
 
     /** Waits for the response. */
@@ -61,21 +73,24 @@ final class ChunkSender {
 
   private final NodeClient client;
   private final String path;
+  private final String fencePath;
   private final ConflictPolicy policy;
   private final BiConsumer<Chunk, @Nullable LoadCounts> commitListener;
   private final String loadId = UUID.randomUUID().toString();
   private final Deque<Request> requests = new ArrayDeque<>();
   private long nextPosition;
   private boolean hasReceivedCounts;
+  private @Nullable String fence;
 
   /** {@code commitListener} gets no counts for a chunk whose reply was lost. */
   ChunkSender(
       NodeClient client,
-      String path,
+      String tablePath,
       ConflictPolicy policy,
       BiConsumer<Chunk, @Nullable LoadCounts> commitListener) {
     this.client = client;
-    this.path = path;
+    path = tablePath + "/events";
+    fencePath = tablePath + "/load-fence";
     this.policy = policy;
     this.commitListener = commitListener;
   }
@@ -90,6 +105,9 @@ final class ChunkSender {
       }
       requests.add(new Request(Chunk.EMPTY, nextPosition++));
       awaitAll();
+    }
+    if (policy == ConflictPolicy.REPLACE && fence == null) {
+      fence = fetchFence();
     }
     if (requests.size() == MAX_IN_FLIGHT_COUNT) {
       awaitFirst();
@@ -163,10 +181,15 @@ final class ChunkSender {
     }
   }
 
+  private String fetchFence() throws IOException, InterruptedException {
+    return client.callJson("GET", fencePath, Map.of(), LoadFence.class).fence();
+  }
+
   private void resendUncommitted() throws IOException, InterruptedException {
     Long position;
     try {
       position = client.callJson("GET", "/v1/loads/" + loadId, Map.of(), Load.class).position();
+      fence = fence == null ? null : fetchFence();
     } catch (IOException _) {
       // The request's own failure is reported at the timeout.
       return;
@@ -176,7 +199,7 @@ final class ChunkSender {
     }
     for (Request request : requests) {
       if (request.response.isDone() && !request.hasSucceeded()) {
-        request.response = client.startPost(path, request.headers, request.chunk.body());
+        request.response = request.startPost();
       }
     }
   }

@@ -38,7 +38,7 @@ public final class FileLoader {
   public void loadFiles(List<SourceFile> files, LoadOptions options)
       throws IOException, InterruptedException {
     TableDescription table = client.callJson("GET", tablePath, Map.of(), TableDescription.class);
-    ChunkSender sender = new ChunkSender(client, tablePath + "/events", policy, this::recordCommit);
+    ChunkSender sender = new ChunkSender(client, tablePath, policy, this::recordCommit);
     try (ChunkSequence chunks = new ChunkSequence(table, files, options)) {
       for (Chunk chunk = readChunk(chunks, sender);
           chunk != null;
