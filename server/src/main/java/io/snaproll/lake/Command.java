@@ -98,26 +98,32 @@ public sealed interface Command {
   /** Changes nothing. Its entry shows that no entry with an earlier commit time is in flight. */
   record Barrier() implements Command {}
 
-  record ClaimLeadership(Member member) implements Command {}
+  /** A command of {@link MembershipRules}. */
+  sealed interface MembershipChange extends Command {}
+
+  record ClaimLeadership(Member member) implements MembershipChange {}
 
   /** Adds a member, replacing any other with the same node id. */
-  record AddMember(Member member) implements Command {}
+  record AddMember(Member member) implements MembershipChange {}
 
-  record RemoveMember(Member member) implements Command {}
+  record RemoveMember(Member member) implements MembershipChange {}
 
   /** Takes a member out of the placement for the rest of its process's life. */
-  record DrainMember(Member member) implements Command {}
+  record DrainMember(Member member) implements MembershipChange {}
 
   /** Replaces {@link LakeConfig#replicaCount} with a positive number. */
-  record SetReplicas(int replicaCount) implements Command {}
+  record SetReplicas(int replicaCount) implements MembershipChange {}
+
+  /** A command of {@link HoldRules}. */
+  sealed interface HoldChange extends Command {}
 
   /** Pins {@code snapshotId}, or the newest snapshot if it is null. */
   record CreatePin(String pinId, @Nullable Long snapshotId, long ttlMillis, Principal caller)
-      implements Command {}
+      implements HoldChange {}
 
-  record RenewPin(String pinId, long ttlMillis, Principal caller) implements Command {}
+  record RenewPin(String pinId, long ttlMillis, Principal caller) implements HoldChange {}
 
-  record DeletePin(String pinId, Principal caller) implements Command {}
+  record DeletePin(String pinId, Principal caller) implements HoldChange {}
 
   /**
    * Gives snapshots pins without an owner, before its entry expires them. The leader adds it to its
@@ -132,36 +138,40 @@ public sealed interface Command {
   record SetSilentTransactions(Map<Long, List<Long>> snapshotIdsByIncarnation) implements Command {}
 
   /** Tags {@code snapshotId}, or the newest snapshot if it is null. */
-  record CreateTag(String name, @Nullable Long snapshotId) implements Command {}
+  record CreateTag(String name, @Nullable Long snapshotId) implements HoldChange {}
 
   /**
    * Like {@link CreateTag}, but starts a {@link Rebuild} if the snapshot has expired. {@code
    * recordedTimeMillis} is the time in its entry.
    */
-  record CreatePastTag(String name, long snapshotId, long recordedTimeMillis) implements Command {}
+  record CreatePastTag(String name, long snapshotId, long recordedTimeMillis)
+      implements HoldChange {}
 
   /**
    * Records that some shards of a {@link Rebuild} have a checkpoint of {@code reachedSnapshotId}.
    */
   record ReportRebuild(long snapshotId, List<Integer> shardIds, long reachedSnapshotId)
-      implements Command {}
+      implements HoldChange {}
 
-  record DeleteTag(String name) implements Command {}
+  record DeleteTag(String name) implements HoldChange {}
+
+  /** A command of {@link FileRules}. */
+  sealed interface FileChange extends Command {}
 
   /** Replaces the small files of the snapshots that follow the last pack. */
-  record AddPack(Pack pack) implements Command {}
+  record AddPack(Pack pack) implements FileChange {}
 
   /** Replaces the packs in the range of {@code pack}, which are all one level below it. */
-  record MergePacks(Pack pack) implements Command {}
+  record MergePacks(Pack pack) implements FileChange {}
 
   /**
    * Refuses every later proposal whose base snapshot is below {@code snapshotId}, and releases the
    * replaced files that no reader needs any more.
    */
-  record RaiseOrphanBoundary(long snapshotId) implements Command {}
+  record RaiseOrphanBoundary(long snapshotId) implements FileChange {}
 
   /** Replaces the {@link ExpiredSegments} if they are still those of {@code previousSnapshotId}. */
-  record ExpireSegments(long previousSnapshotId, List<String> keys) implements Command {}
+  record ExpireSegments(long previousSnapshotId, List<String> keys) implements FileChange {}
 
   /** Replaces the last {@link Verification}. */
   record RecordVerification(long snapshotId, long differenceCount) implements Command {}

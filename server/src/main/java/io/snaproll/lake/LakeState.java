@@ -2,7 +2,6 @@ package io.snaproll.lake;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.snaproll.access.Principal;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Snapshot.CommittedFile;
 import io.snaproll.schema.Schema;
@@ -11,7 +10,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -26,25 +24,20 @@ public final class LakeState {
   private final LakeConfig config;
   private final RetainedSnapshots snapshots;
   private final Packs packs;
-  private final Map<Long, Long> appliedProposals;
   private final IdempotencyKeys idempotencyKeys;
   private final Cursors cursors;
-  private final Holds pins;
-  private final Holds tags;
-  private final Rebuilds rebuilds;
   private final SchemaCatalog catalog;
   private final SchemaChanges schemaChanges;
   private final ErasureParts erasureParts;
   private final ErasureRules erasureRules;
+  private final HoldRules holdRules;
+  private final FileRules fileRules;
+  private final MembershipRules membershipRules;
   private final SourceRules sourceRules;
   private volatile LogRules rules;
   private volatile CommitTimes commitTimes;
-  private volatile OrphanBoundary orphanBoundary;
-  private volatile ExpiredSegments expiredSegments;
   private volatile long oldestRetainedSnapshotId;
   private volatile Snapshot latest;
-  private volatile @Nullable Member leader;
-  private volatile Membership membership;
   private volatile Map<Long, List<Long>> silentTransactions;
   private volatile @Nullable Verification lastVerification;
 
@@ -57,23 +50,18 @@ public final class LakeState {
     erasureParts = new ErasureParts(manifest.erasureParts());
     erasureRules = new ErasureRules(catalog, packs, erasureParts, manifest.erasures());
     sourceRules = new SourceRules(catalog, manifest.sources());
-    appliedProposals = new LinkedHashMap<>(manifest.appliedProposals());
     idempotencyKeys = new IdempotencyKeys(manifest.idempotencyKeys());
     cursors = new Cursors(manifest.cursors(), manifest.loadHistory());
-    pins = new Holds("pin", manifest.pins());
-    tags = new Holds("tag", manifest.tags());
-    rebuilds = new Rebuilds(manifest.rebuilds());
+    holdRules = new HoldRules(this, config, erasureRules, manifest);
+    fileRules = new FileRules(packs, snapshots, erasureRules, manifest);
+    membershipRules = new MembershipRules(config, manifest);
     this.catalog = catalog;
-    orphanBoundary = manifest.orphanBoundary();
-    expiredSegments = manifest.expiredSegments();
     oldestRetainedSnapshotId = manifest.oldestRetainedSnapshotId();
     latest = manifest.snapshots().getLast();
     commitTimes =
         rules.featureLevel() == 1
             ? CommitTimes.createForLevel1(config, latest)
             : manifest.commitTimes();
-    leader = manifest.leader();
-    membership = manifest.membership();
     silentTransactions = manifest.silentTransactions();
     lastVerification = manifest.lastVerification();
   }
@@ -87,14 +75,14 @@ public final class LakeState {
         packs.listPacks(),
         packs.listReplacedFiles(),
         oldestRetainedSnapshotId,
-        orphanBoundary,
-        expiredSegments,
-        leader,
-        membership,
+        fileRules.getOrphanBoundary(),
+        fileRules.getExpiredSegments(),
+        membershipRules.getLeader(),
+        membershipRules.getMembership(),
         silentTransactions,
-        pins.list(),
-        tags.list(),
-        rebuilds.listRebuilds(),
+        holdRules.pins.list(),
+        holdRules.tags.list(),
+        holdRules.rebuilds.listRebuilds(),
         lastVerification,
         schemaChanges.getHistory(),
         erasureRules.getErasures(),
@@ -102,7 +90,7 @@ public final class LakeState {
         getSources(),
         cursors.copyPositions(),
         cursors.getHistory(),
-        new LinkedHashMap<>(appliedProposals),
+        new LinkedHashMap<>(fileRules.appliedProposals),
         idempotencyKeys.encode());
   }
 
@@ -122,7 +110,7 @@ public final class LakeState {
   }
 
   private List<Hold> listFilePins() {
-    return pins.list().stream()
+    return holdRules.pins.list().stream()
         .filter(pin -> rules.featureLevel() < 3 || pin.protectsEventFiles())
         .toList();
   }
@@ -144,11 +132,11 @@ public final class LakeState {
   }
 
   public @Nullable Member getLeader() {
-    return leader;
+    return membershipRules.getLeader();
   }
 
   public Membership getMembership() {
-    return membership;
+    return membershipRules.getMembership();
   }
 
   /** Returns the content of the last {@link Command.SetSilentTransactions}. */
@@ -174,7 +162,7 @@ public final class LakeState {
   }
 
   public synchronized Retention getRetention() {
-    return new Retention(oldestRetainedSnapshotId, pins.list(), tags.list());
+    return new Retention(oldestRetainedSnapshotId, holdRules.pins.list(), holdRules.tags.list());
   }
 
   public synchronized @Nullable String findCursorPosition(String name) {
@@ -200,19 +188,19 @@ public final class LakeState {
   }
 
   public synchronized @Nullable Hold findTag(String name) {
-    return tags.findByName(name);
+    return holdRules.tags.findByName(name);
   }
 
   public synchronized boolean isTagged(long snapshotId) {
-    return tags.findBySnapshot(snapshotId) != null;
+    return holdRules.tags.findBySnapshot(snapshotId) != null;
   }
 
   public synchronized boolean isHeld(long snapshotId) {
-    return pins.findBySnapshot(snapshotId) != null || isTagged(snapshotId);
+    return holdRules.pins.findBySnapshot(snapshotId) != null || isTagged(snapshotId);
   }
 
   public Rebuilds getRebuilds() {
-    return rebuilds;
+    return holdRules.rebuilds;
   }
 
   /** Returns the schema under which a snapshot is read. Only a tag keeps dropped views. */
@@ -247,17 +235,17 @@ public final class LakeState {
   }
 
   public OrphanBoundary getOrphanBoundary() {
-    return orphanBoundary;
+    return fileRules.getOrphanBoundary();
   }
 
   public ExpiredSegments getExpiredSegments() {
-    return expiredSegments;
+    return fileRules.getExpiredSegments();
   }
 
   public synchronized DataReferences getDataReferences() {
     return new DataReferences(
-        orphanBoundary.snapshotId(),
-        listSmallFileKeys(getPackedSnapshotId() + 1, Long.MAX_VALUE),
+        fileRules.getOrphanBoundary().snapshotId(),
+        fileRules.listSmallFileKeys(getPackedSnapshotId() + 1, Long.MAX_VALUE),
         packs.listPacks(),
         packs.listReplacedFiles());
   }
@@ -268,8 +256,8 @@ public final class LakeState {
     if (times != null && snapshotId >= oldestRetainedSnapshotId) {
       return OptionalLong.of(commitTimes.correctTime(snapshotId, times.commitTimeMillis()));
     }
-    Hold pin = pins.findBySnapshot(snapshotId);
-    Hold hold = pin != null ? pin : tags.findBySnapshot(snapshotId);
+    Hold pin = holdRules.pins.findBySnapshot(snapshotId);
+    Hold hold = pin != null ? pin : holdRules.tags.findBySnapshot(snapshotId);
     return hold == null ? OptionalLong.empty() : OptionalLong.of(hold.commitTimeMillis());
   }
 
@@ -291,7 +279,7 @@ public final class LakeState {
   /** Returns the earliest log time at which an entry would expire a snapshot or a pin. */
   public synchronized long getNextExpiryLogTime() {
     long logTimeMillis = getExpiryLogTime(oldestRetainedSnapshotId);
-    for (Hold pin : pins.list()) {
+    for (Hold pin : holdRules.pins.list()) {
       logTimeMillis = Math.min(logTimeMillis, pin.expiryLogTimeMillis());
     }
     return logTimeMillis;
@@ -306,16 +294,17 @@ public final class LakeState {
         latest.id());
     String historyConflict = entry.findHistoryConflict(latest);
     checkState(historyConflict == null, "%s", historyConflict);
-    pinBeforeExpiry(entry);
+    holdRules.pinBeforeExpiry(entry);
     expire(entry.logTimeMillis());
     Map<Long, Outcome> outcomes = new LinkedHashMap<>();
     List<CommittedFile> files = new ArrayList<>();
     for (Proposal proposal : entry.proposals()) {
-      if (proposal.baseSnapshotId() < orphanBoundary.snapshotId()) {
+      if (proposal.baseSnapshotId() < fileRules.getOrphanBoundary().snapshotId()) {
         outcomes.putIfAbsent(
             proposal.id(),
             new Outcome.Refused(ErrorCode.UNAVAILABLE, "the request was too slow to commit"));
-      } else if (appliedProposals.putIfAbsent(proposal.id(), proposal.baseSnapshotId()) == null) {
+      } else if (fileRules.appliedProposals.putIfAbsent(proposal.id(), proposal.baseSnapshotId())
+          == null) {
         Outcome refusal =
             rules.featureLevel() < 3
                 ? null
@@ -355,8 +344,8 @@ public final class LakeState {
   private void updateCommitTimes(LogEntry entry) {
     CommitTimes updated = commitTimes.addEntry(latest, entry);
     if (CommitTimes.isCorrection(latest, entry)) {
-      pins.correctTimes(updated.subtractShifts(commitTimes), entry);
-      tags.correctTimes(updated.subtractShifts(commitTimes), entry);
+      holdRules.pins.correctTimes(updated.subtractShifts(commitTimes), entry);
+      holdRules.tags.correctTimes(updated.subtractShifts(commitTimes), entry);
       Verification verification = lastVerification;
       if (verification != null) {
         lastVerification = verification.limitReportTime(entry.commitTimeMillis());
@@ -365,19 +354,9 @@ public final class LakeState {
     commitTimes = updated;
   }
 
-  private void pinBeforeExpiry(LogEntry entry) {
-    for (Proposal proposal : entry.proposals()) {
-      if (proposal.command() instanceof Command.PinBeforeExpiry(List<Long> ids, long ttlMillis)) {
-        for (long id : ids) {
-          putHold(pins, Hold.SQL_PIN_PREFIX + id, id, ttlMillis, null, entry);
-        }
-      }
-    }
-  }
-
   private void expire(long logTimeMillis) {
     oldestRetainedSnapshotId = findOldestRetainedSnapshotId(logTimeMillis);
-    pins.expire(logTimeMillis);
+    holdRules.pins.expire(logTimeMillis);
     erasureParts.expireParts(logTimeMillis);
     idempotencyKeys.expire(logTimeMillis, rules.idempotencyKeyLifetimeMillis());
   }
@@ -398,14 +377,14 @@ public final class LakeState {
       return erasureConflict;
     }
     return switch (command) {
-      case Command.StartErasure _ when !rebuilds.isEmpty() ->
+      case Command.StartErasure _ when !holdRules.rebuilds.isEmpty() ->
           new Outcome.Refused(
               ErrorCode.CONFLICT, "a tag is being rebuilt; GET /v1/tags reports its progress");
       case Command.ErasureStep step ->
           erasureRules.execute(
               step,
               schemaChanges.getHistory().changes().size(),
-              membership.bucketOwners().size(),
+              membershipRules.getMembership().bucketOwners().size(),
               entry.snapshotId(),
               getGraceEndLogTime(entry));
       case Command.StageErasurePart(ErasurePart part) ->
@@ -422,64 +401,10 @@ public final class LakeState {
         silentTransactions = update.snapshotIdsByIncarnation();
         yield new Outcome.Applied();
       }
-      case Command.ClaimLeadership(Member member) -> {
-        leader = member;
-        yield new Outcome.Applied();
-      }
-      case Command.AddMember(Member member) -> {
-        membership = membership.add(member, config);
-        yield new Outcome.Applied();
-      }
-      case Command.RemoveMember(Member member) -> {
-        membership = membership.remove(member, config);
-        yield new Outcome.Applied();
-      }
-      case Command.DrainMember(Member member) -> {
-        Outcome.Refused refusal = membership.findDrainRefusal(member);
-        if (refusal != null) {
-          yield refusal;
-        }
-        membership = membership.drain(member, config);
-        yield new Outcome.Applied();
-      }
-      case Command.SetReplicas(int replicaCount) -> {
-        membership = membership.withReplicaCount(replicaCount, config);
-        yield new Outcome.Applied();
-      }
-      case Command.CreatePin pin ->
-          putHold(pins, pin.pinId(), pin.snapshotId(), pin.ttlMillis(), pin.caller(), entry);
-      case Command.RenewPin(String pinId, long ttlMillis, Principal caller) ->
-          pins.change(
-              pinId,
-              caller,
-              pin -> putHold(pins, pinId, pin.snapshotId(), ttlMillis, pin.owner(), entry));
-      case Command.DeletePin(String pinId, Principal caller) ->
-          pins.change(pinId, caller, _ -> pins.delete(pinId));
-      case Command.CreateTag tag -> createTag(tag, entry);
-      case Command.CreatePastTag tag -> createPastTag(tag, entry);
-      case Command.ReportRebuild report -> rebuilds.addReport(report);
-      case Command.DeleteTag(String name) -> {
-        Outcome outcome = tags.delete(name);
-        rebuilds.retainTagged(tags);
-        yield outcome;
-      }
-      case Command.AddPack(Pack pack) ->
-          packs.addPack(
-              pack,
-              listSmallFileKeys(pack.firstSnapshotId(), pack.lastSnapshotId()),
-              entry.snapshotId(),
-              getGraceEndLogTime(entry));
-      case Command.MergePacks(Pack pack) ->
-          packs.mergePacks(pack, entry.snapshotId(), getGraceEndLogTime(entry));
-      case Command.RaiseOrphanBoundary(long snapshotId) -> raiseOrphanBoundary(snapshotId, entry);
-      case Command.ExpireSegments(long previousSnapshotId, List<String> keys) -> {
-        if (previousSnapshotId != expiredSegments.snapshotId()) {
-          yield new Outcome.Refused(
-              ErrorCode.CONFLICT, "another node has expired segments meanwhile");
-        }
-        expiredSegments = new ExpiredSegments(entry.snapshotId(), keys);
-        yield new Outcome.Applied();
-      }
+      case Command.MembershipChange change -> membershipRules.execute(change);
+      case Command.HoldChange change -> holdRules.execute(change, entry);
+      case Command.FileChange change ->
+          fileRules.execute(change, entry, getGraceEndLogTime(entry), this::listFilePins);
       case Command.RecordVerification report -> recordVerification(report, entry);
       case Command.ChangeSchema change -> changeSchema(change, entry);
       case Command.UpdateSource update -> sourceRules.execute(update, entry);
@@ -487,7 +412,7 @@ public final class LakeState {
       case Command.ReportBackfill report -> schemaChanges.report(report, entry.snapshotId());
       case Command.StartSplit(int newBucketId) -> {
         if (schemaChanges.tryStartSplit(newBucketId, entry.snapshotId())) {
-          membership = membership.addBucket();
+          membershipRules.addBucket();
         }
         yield new Outcome.Applied();
       }
@@ -543,87 +468,6 @@ public final class LakeState {
     return new Outcome.EventsCommitted(snapshotIds);
   }
 
-  private Outcome createTag(Command.CreateTag command, LogEntry entry) {
-    Hold tag = tags.findByName(command.name());
-    if (tag == null) {
-      return putHold(tags, command.name(), command.snapshotId(), null, null, entry);
-    }
-    if (Objects.equals(command.snapshotId(), tag.snapshotId())) {
-      return new Outcome.Held(tag, false);
-    }
-    return new Outcome.Refused(
-        ErrorCode.CONFLICT,
-        "tag '%s' already names snapshot %d".formatted(tag.name(), tag.snapshotId()));
-  }
-
-  private Outcome createPastTag(Command.CreatePastTag command, LogEntry entry) {
-    long snapshotId = command.snapshotId();
-    Outcome outcome = createTag(new Command.CreateTag(command.name(), snapshotId), entry);
-    if (outcome instanceof Outcome.Refused refused
-        && refused.code() == ErrorCode.SNAPSHOT_EXPIRED
-        && config.findLoss(snapshotId) == null) {
-      if (erasureRules.getErasures().rewritesData()) {
-        return erasureRules.createConflict();
-      }
-      long timeMillis = commitTimes.correctTime(snapshotId, command.recordedTimeMillis());
-      outcome =
-          tags.put(
-              new Hold(
-                  command.name(),
-                  snapshotId,
-                  timeMillis,
-                  entry.snapshotId(),
-                  Long.MAX_VALUE,
-                  Long.MAX_VALUE,
-                  null),
-              rules);
-      if (outcome instanceof Outcome.Held) {
-        rebuilds.startRebuild(snapshotId, config.shardCount());
-      }
-    }
-    return outcome;
-  }
-
-  private Outcome putHold(
-      Holds holds,
-      String name,
-      @Nullable Long requestedSnapshotId,
-      @Nullable Long ttlMillis,
-      @Nullable Principal owner,
-      LogEntry entry) {
-    long snapshotId = requestedSnapshotId == null ? latest.id() : requestedSnapshotId;
-    if (snapshotId > latest.id()) {
-      return refuseFutureSnapshot(snapshotId);
-    }
-    OptionalLong commitTimeMillis = findQueryableCommitTime(snapshotId);
-    if (commitTimeMillis.isEmpty()) {
-      return new Outcome.Refused(ErrorCode.SNAPSHOT_EXPIRED, describeExpiry(snapshotId));
-    }
-    Rebuild rebuild = rebuilds.findRebuild(snapshotId);
-    if (rebuild != null && ttlMillis != null) {
-      return new Outcome.Refused(ErrorCode.UNAVAILABLE, rebuild.describeProgress());
-    }
-    Hold existing = holds.findByName(name);
-    return holds.put(
-        new Hold(
-            name,
-            snapshotId,
-            commitTimeMillis.getAsLong(),
-            existing == null ? entry.snapshotId() : existing.createSnapshotId(),
-            ttlMillis == null ? Long.MAX_VALUE : entry.logTimeMillis() + ttlMillis,
-            ttlMillis == null ? Long.MAX_VALUE : entry.commitTimeMillis() + ttlMillis,
-            owner),
-        rules);
-  }
-
-  private Outcome raiseOrphanBoundary(long snapshotId, LogEntry entry) {
-    long boundary = Math.max(orphanBoundary.snapshotId(), snapshotId);
-    orphanBoundary = new OrphanBoundary(boundary, entry.snapshotId(), entry.logTimeMillis());
-    appliedProposals.values().removeIf(baseSnapshotId -> baseSnapshotId < boundary);
-    packs.expire(entry.logTimeMillis(), boundary, listFilePins(), erasureRules.getErasures());
-    return new Outcome.Applied();
-  }
-
   private Outcome recordVerification(Command.RecordVerification report, LogEntry entry) {
     if (report.snapshotId() > latest.id()) {
       return refuseFutureSnapshot(report.snapshotId());
@@ -638,7 +482,7 @@ public final class LakeState {
     return new Outcome.Applied();
   }
 
-  private Outcome refuseFutureSnapshot(long snapshotId) {
+  Outcome refuseFutureSnapshot(long snapshotId) {
     return new Outcome.Refused(
         ErrorCode.NOT_FOUND,
         "snapshot_id=%d does not exist; the newest is %d".formatted(snapshotId, latest.id()));
@@ -646,12 +490,5 @@ public final class LakeState {
 
   private long getGraceEndLogTime(LogEntry entry) {
     return entry.logTimeMillis() + getWriteAllowanceMillis() + config.replacedFileGraceMillis();
-  }
-
-  private List<String> listSmallFileKeys(long firstSnapshotId, long lastSnapshotId) {
-    return snapshots.listSnapshots(firstSnapshotId, lastSnapshotId).stream()
-        .flatMap(snapshot -> snapshot.files().stream())
-        .map(file -> file.file().key())
-        .toList();
   }
 }
