@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class EngineConnection implements AutoCloseable {
   private static final int PROTOCOL_VERSION = 3 << Short.SIZE;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
+  private static final String ASSIGNMENT_PORTAL = "assignment";
   private static final int READ_BYTES = 64 * 1024;
   private static final int MAX_MESSAGE_BYTES = 4 << 20;
   private static final long POLL_INTERVAL_MILLIS = 10;
@@ -49,8 +50,19 @@ public final class EngineConnection implements AutoCloseable {
   /** What PostgreSQL's parser makes of a statement. */
   public record Description(List<Integer> parameterOids, List<Field> fields, QueryTree tree) {}
 
+  /** The SET statements that precede the Parse of a statement, and its Bind. */
+  public record Assignments(String beforeParse, String beforeBind) {}
+
   /** A statement and its parameters. */
-  public record Binding(String sql, List<Integer> oids, List<@Nullable EncodedValue> values) {}
+  public record Binding(
+      String sql,
+      List<Integer> oids,
+      List<@Nullable EncodedValue> values,
+      @Nullable Assignments assignments) {
+    public Binding(String sql, List<Integer> oids, List<@Nullable EncodedValue> values) {
+      this(sql, oids, values, null);
+    }
+  }
 
   /** Receives each message other than an error. {@code body} is valid during the call. */
   public interface Listener {
@@ -198,16 +210,32 @@ public final class EngineConnection implements AutoCloseable {
   }
 
   private void writeExecution(Binding binding, boolean[] isBinary) {
+    Assignments assignments = binding.assignments();
+    if (assignments != null) {
+      writeExecution(new Binding(assignments.beforeParse(), List.of(), List.of()), new boolean[0]);
+      // A portal outlives the unnamed statement, which the next Parse replaces.
+      writeParse(assignments.beforeBind(), List.of());
+      writeBind(ASSIGNMENT_PORTAL, List.of(), new boolean[0]);
+    }
     writeParse(binding.sql(), binding.oids());
+    if (assignments != null) {
+      writeExecute(ASSIGNMENT_PORTAL);
+    }
+    writeBind("", binding.values(), isBinary);
+    writeExecute("");
+  }
+
+  private void writeBind(String portal, List<@Nullable EncodedValue> values, boolean[] isBinary) {
     writeMessage(
         'B',
         () -> {
-          output.writeByte(0).writeByte(0).writeShort(binding.values().size());
-          for (EncodedValue value : binding.values()) {
+          writeString(portal);
+          output.writeByte(0).writeShort(values.size());
+          for (EncodedValue value : values) {
             output.writeShort(value != null && value.isBinary() ? 1 : 0);
           }
-          output.writeShort(binding.values().size());
-          for (EncodedValue value : binding.values()) {
+          output.writeShort(values.size());
+          for (EncodedValue value : values) {
             if (value == null) {
               output.writeInt(-1);
             } else {
@@ -219,7 +247,15 @@ public final class EngineConnection implements AutoCloseable {
             output.writeShort(isColumnBinary ? 1 : 0);
           }
         });
-    writeMessage('E', () -> output.writeByte(0).writeInt(0));
+  }
+
+  private void writeExecute(String portal) {
+    writeMessage(
+        'E',
+        () -> {
+          writeString(portal);
+          output.writeInt(0);
+        });
   }
 
   private void writeMessage(char type, Runnable bodyWriter) {

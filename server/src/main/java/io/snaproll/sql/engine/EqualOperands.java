@@ -16,8 +16,11 @@ record EqualOperands(EngineCatalog catalog, QueryTree subject) {
   private static final Set<String> LENGTH_CASTS = Set.of("varchar", "bpchar");
   private static final CharMatcher PATTERN_CHARACTERS = CharMatcher.anyOf("%_\\");
 
+  /** {@code isNullSafe} is true for IS NOT DISTINCT FROM, which also holds for two NULLs. */
+  record Pair(QueryTree left, QueryTree right, boolean isNullSafe) {}
+
   /** Returns the pairs of expressions that are equal if {@code condition} has {@code value}. */
-  List<List<QueryTree>> listPairs(QueryTree condition, boolean value) {
+  List<Pair> listPairs(QueryTree condition, boolean value) {
     List<QueryTree> operands = condition.getList("args");
     boolean isNegation = condition.get("boolop").is("not");
     if (isNegation || condition.get("boolop").is(value ? "and" : "or")) {
@@ -25,12 +28,24 @@ record EqualOperands(EngineCatalog catalog, QueryTree subject) {
           .flatMap(operand -> listPairs(operand, value != isNegation).stream())
           .toList();
     }
+    // This is IS TRUE.
+    if (value && condition.getInt("booltesttype") == 0) {
+      return listPairs(condition.get("arg"), true);
+    }
     if (!isEquality(condition, value)) {
       return List.of();
     }
     QueryTree left = operands.getFirst();
     QueryTree right = operands.getLast();
-    return List.of(List.of(unwrapOperand(left, right), unwrapOperand(right, left)));
+    return List.of(
+        new Pair(
+            unwrapOperand(left, right), unwrapOperand(right, left), condition.is("DISTINCTEXPR")));
+  }
+
+  /** Returns whether {@code call} changes only the case or the padding of its argument. */
+  static boolean changesSpelling(QueryTree call, EngineCatalog catalog) {
+    String name = catalog.findImmutableFunctionName(call);
+    return name != null && SPELLING_FUNCTIONS.contains(name) && call.getList("args").size() == 1;
   }
 
   private boolean isEquality(QueryTree condition, boolean value) {
@@ -57,7 +72,7 @@ record EqualOperands(EngineCatalog catalog, QueryTree subject) {
         name != null
             && !node.findFreeColumns().isEmpty()
             && (arguments.size() == 1
-                ? SPELLING_FUNCTIONS.contains(name)
+                ? changesSpelling(node, catalog)
                 : LENGTH_CASTS.contains(name) && isShorter(other, arguments.get(1)));
     return keepsUnit ? unwrapOperand(arguments.getFirst(), other) : node;
   }

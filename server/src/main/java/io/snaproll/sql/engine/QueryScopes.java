@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -106,6 +107,28 @@ final class QueryScopes {
         .map(commonTablesByEntry::get)
         .filter(table -> table != null && !definedTables.contains(table))
         .toList();
+  }
+
+  /**
+   * Returns whether {@code expression} reads, also through other CTEs, a CTE whose rows depend on
+   * an enclosing query's row or on the iteration of a recursive query.
+   */
+  boolean readsVaryingTable(QueryTree expression) {
+    List<QueryTree> nodes = new ArrayList<>(List.of(expression));
+    for (int i = 0; i < nodes.size(); i++) {
+      QueryTree node = nodes.get(i);
+      if (!node.get("ctequery").findFreeColumns().isEmpty()
+          || node.findAll("RANGETBLENTRY").stream()
+              .anyMatch(entry -> entry.get("self_reference").is("true"))) {
+        return true;
+      }
+      listFreeCommonTables(node).stream()
+          .distinct()
+          .filter(table -> !nodes.contains(table))
+          .toList()
+          .forEach(nodes::add);
+    }
+    return false;
   }
 
   @Nullable QueryTree findParent(QueryTree query) {

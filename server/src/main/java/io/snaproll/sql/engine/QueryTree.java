@@ -180,12 +180,16 @@ public final class QueryTree {
     return CONDITION_TAGS.contains(tag) || getTypeOid() == BOOLEAN_OID;
   }
 
-  boolean hasAggregate() {
-    return !findAll("AGGREF").isEmpty() || !findAll("WINDOWFUNC").isEmpty();
+  boolean isText() {
+    return TEXT_OIDS.contains(getTypeOid());
   }
 
-  boolean isNullLiteral() {
-    return removeCasts().get("constisnull").is("true");
+  /** Returns whether it has an aggregate, a window or a set-returning function of its own level. */
+  boolean hasRowFunction() {
+    return is("AGGREF")
+        || is("WINDOWFUNC")
+        || get("funcretset").is("true")
+        || (!is("QUERY") && children.stream().anyMatch(QueryTree::hasRowFunction));
   }
 
   /**
@@ -193,7 +197,7 @@ public final class QueryTree {
    */
   @Nullable String findLiteralText() {
     boolean isUntyped = getTypeOid() == UNKNOWN_OID;
-    if (!has("constvalue") || !(isUntyped || TEXT_OIDS.contains(getTypeOid()))) {
+    if (!has("constvalue") || !(isUntyped || isText())) {
       return null;
     }
     List<Integer> bytes = listLiteralBytes();

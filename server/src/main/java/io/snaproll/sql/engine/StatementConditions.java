@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ public final class StatementConditions {
 
   /** No NOT encloses these nodes, so NULL counts as false. */
   private final Map<QueryTree, Boolean> truthsByNode = new HashMap<>();
+
+  /** The constants that may name a unit, other than literals. */
+  private final Map<QueryTree, @Nullable String> textsByNode = new HashMap<>();
 
   private StatementConditions(QueryTree statement) {
     scopes = new QueryScopes(statement);
@@ -81,7 +85,34 @@ public final class StatementConditions {
                   result.conditionsByNode.compute(
                       node, (_, _) -> requireNonNull(unevaluated.get(node)).tryAssignValue(value)));
     }
+    result.textsByNode.putAll(
+        queryValues(
+            connection, binding, result.formatTexts(statement, catalog, formatter), limits));
     return result;
+  }
+
+  /** Returns the SQL of the constant texts in convert_unit and in the remaining comparisons. */
+  private Map<QueryTree, String> formatTexts(
+      QueryTree statement, EngineCatalog catalog, ConstantFormatter formatter) {
+    Map<QueryTree, String> sqlByNode = new LinkedHashMap<>();
+    Stream.of("OPEXPR", "DISTINCTEXPR", "FUNCEXPR")
+        .flatMap(tag -> statement.findAll(tag).stream())
+        .filter(call -> !conditionsByNode.containsKey(call))
+        .filter(
+            call ->
+                call.isCondition()
+                    || "convert_unit".equals(catalog.findImmutableFunctionName(call)))
+        .flatMap(call -> call.getList("args").stream())
+        .map(ColumnCondition::removeExactCast)
+        .filter(node -> node.isText() && !node.is("CONST") && node.findFreeColumns().isEmpty())
+        .forEach(node -> sqlByNode.computeIfAbsent(node, formatter::tryFormat));
+    return sqlByNode;
+  }
+
+  /** Returns null unless {@code operand} is a text whose value is known and is not NULL. */
+  @Nullable String findText(QueryTree operand) {
+    QueryTree node = ColumnCondition.removeExactCast(operand);
+    return node.is("CONST") ? node.findLiteralText() : textsByNode.get(node);
   }
 
   /** Maps each test that may select a unit to itself, with the operand of a simple CASE inlined. */
@@ -207,7 +238,9 @@ public final class StatementConditions {
       List<@Nullable String> values =
           connection
               .queryText(
-                  new EngineConnection.Binding(sql, binding.oids(), binding.values()), limits)
+                  new EngineConnection.Binding(
+                      sql, binding.oids(), binding.values(), binding.assignments()),
+                  limits)
               .getFirst();
       for (int i = 0; i < nodes.size(); i++) {
         valuesByNode.put(nodes.get(i), values.get(i));

@@ -37,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>An aggregate or a window keeps only the units that are the same in all of its input rows:
  *       constants, keys, and those of an enclosing query. With none left it is refused.
  *   <li>A product keeps the units if its factor consists of literals and counts, or if {@code
- *       scale_amount} declares so. Any other product is marked, and shares no unit with any amount.
- *       It can still be aggregated within its original unit.
+ *       scale_amount} declares so. Any other product or nonlinear function is marked, and shares no
+ *       unit with any amount. It can still be aggregated within its original unit.
  * </ul>
  *
  * <p>So every addition that is accepted has operands of one unit. No rule reads a factor's value or
@@ -55,6 +55,16 @@ public final class UnitChecker {
 
   /** Operators and functions whose operands without a unit are no factors. */
   private static final Set<String> ADDITIVE_NAMES = Set.of("+", "-", "%", "round", "trunc");
+
+  /**
+   * Beside casts and the additive names, the only functions whose result has its operand's unit.
+   */
+  private static final Set<String> LINEAR_NAMES =
+      Set.of(
+          "@", "abs", "ceil", "ceiling", "floor", "mod", "trim_scale", "unnest", "generate_series");
+
+  /** The types jsonpath and xml. A path can add the elements of a document. */
+  private static final Set<Integer> PATH_OIDS = Set.of(4_072, 142);
 
   private static final int IMPLICIT_CAST_FORMAT = 2;
   private static final int SCALAR_SUBLINK_TYPE = 4;
@@ -81,7 +91,7 @@ public final class UnitChecker {
     this.singleValueFinder = singleValueFinder;
     this.limits = limits;
     equalities =
-        new UnitEqualities(catalog, scans.conditions.scopes, this::findSingleValue, this::evaluate);
+        new UnitEqualities(catalog, scans.conditions, this::findSingleValue, this::evaluate);
     equalities.hasNullableUnit =
         statement.findAll("RANGETBLENTRY").stream()
             .map(catalog::findView)
@@ -200,7 +210,9 @@ public final class UnitChecker {
       pattern.add(amount != null && amount.hasUndeclaredFactor() ? 1 : 0);
       pattern.add(column.origin() == Quantity.Origin.DATA ? 1 : 0);
       Stream.concat(
-              units.stream(), Stream.of(column.value(), column.key()).filter(Objects::nonNull))
+              units.stream(),
+              Stream.of(column.value(), column.key(), column.labeledUnit())
+                  .filter(Objects::nonNull))
           .map(Unit::getRoot)
           .forEach(
               unit -> {
@@ -298,6 +310,7 @@ public final class UnitChecker {
           ColumnCondition.convertsCharToText(node)
               ? evaluate(node.getList("args").getFirst(), scope)
               : evaluateCall(node, scope);
+      case "JSONEXPR", "TABLEFUNC" -> evaluatePath(node, evaluateAll(node.children(), scope));
       case "CASEEXPR" -> evaluateCase(node, scope);
       case "NULLIFEXPR" -> {
         List<Quantity> operands = evaluateAll(node.getList("args"), scope);
@@ -383,6 +396,10 @@ public final class UnitChecker {
         call.is("OPEXPR")
             ? catalog.getOperatorName(call)
             : Objects.requireNonNullElse(catalog.findImmutableFunctionName(call), "");
+    if (call.getList("args").stream()
+        .anyMatch(operand -> PATH_OIDS.contains(operand.getTypeOid()))) {
+      return evaluatePath(call, operands);
+    }
     return switch (name) {
       case "convert_unit" -> convertUnit(call.getList("args").getLast(), operands.getLast());
       case "scale_amount" ->
@@ -391,6 +408,10 @@ public final class UnitChecker {
               : multiply(operands);
       case "*" -> multiply(operands);
       case "/", "div" -> isRatio(operands) ? Quantity.DATA : multiply(operands);
+      case "sign" ->
+          operands.getFirst().amount() == null ? Quantity.unite(operands) : Quantity.COUNT;
+      // A date, too, can carry a sum.
+      case "+", "-" -> evaluateArithmetic(call, name, operands);
       default ->
           NUMBER_OIDS.contains(call.getTypeOid())
               ? evaluateArithmetic(call, name, operands)
@@ -442,7 +463,21 @@ public final class UnitChecker {
       throw SqlState.FEATURE_NOT_SUPPORTED.createError(
           "the query would convert an amount to floating point; cast it to float8 to accept that");
     }
-    return ADDITIVE_NAMES.contains(name) ? result : applyFactors(result, operands);
+    if (ADDITIVE_NAMES.contains(name)) {
+      return result;
+    }
+    return LINEAR_NAMES.contains(name) || !call.removeCasts().equals(call)
+        ? applyFactors(result, operands)
+        : result.mapAmount(Amount::addUndeclaredFactor);
+  }
+
+  private static Quantity evaluatePath(QueryTree node, List<Quantity> operands) {
+    Quantity result = uniteValues(node, operands);
+    Amount amount = result.amount();
+    if (amount != null && amount.units().isEmpty()) {
+      throw createMixedUnitsError(amount, "add", "group by");
+    }
+    return result;
   }
 
   /** A condition may test a unit, and a text may be a label that contains one. */
@@ -453,6 +488,9 @@ public final class UnitChecker {
       return condition == null
           ? result
           : result.withTestedUnit(evaluate(condition.column(), scope).value());
+    }
+    if (EqualOperands.changesSpelling(call, catalog)) {
+      return result.withKey(operands.getFirst().key());
     }
     QueryTree column = labels.findDeterminedColumn(call);
     return column == null ? result : result.withLabeledUnit(evaluate(column, scope).key());

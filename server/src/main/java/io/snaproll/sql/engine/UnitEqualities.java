@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a {@link UnitScope} which units a condition makes equal. One thread uses it. */
@@ -23,17 +24,19 @@ final class UnitEqualities {
   private List<HashCode> nullUnitHashes = List.of();
 
   private final EngineCatalog catalog;
+  private final StatementConditions conditions;
   private final QueryScopes scopes;
   private final Function<QueryTree, @Nullable String> singleValueFinder;
   private final BiFunction<QueryTree, UnitScope, Quantity> evaluator;
 
   UnitEqualities(
       EngineCatalog catalog,
-      QueryScopes scopes,
+      StatementConditions conditions,
       Function<QueryTree, @Nullable String> singleValueFinder,
       BiFunction<QueryTree, UnitScope, Quantity> evaluator) {
     this.catalog = catalog;
-    this.scopes = scopes;
+    this.conditions = conditions;
+    scopes = conditions.scopes;
     this.singleValueFinder = singleValueFinder;
     this.evaluator = evaluator;
   }
@@ -46,6 +49,10 @@ final class UnitEqualities {
 
   /** Returns null unless {@code operand} has one value in the whole statement. */
   @Nullable Unit findConstantUnit(QueryTree operand, String columnName) {
+    String text = conditions.findText(operand);
+    if (text != null) {
+      return Unit.createConstant(columnName, text);
+    }
     return isConstant(operand)
         ? Unit.createConstant(
             columnName, List.of(operand.hashStructure(), scopes.listFreeCommonTables(operand)))
@@ -128,15 +135,26 @@ final class UnitEqualities {
           sides.stream().filter(side -> !side.findFreeColumns().isEmpty()).toList();
       String value = columns.size() == 1 ? singleValueFinder.apply(conjunct) : null;
       if (value != null) {
-        Unit unit = evaluateOperand(columns.getFirst(), scope).value();
+        Quantity column = evaluateOperand(columns.getFirst(), scope);
+        Unit unit = column.value();
+        Unit label = column.labeledUnit();
         // IS NULL also admits the rows that an outer join has added.
         if (unit != null && !(conjunct.is("NULLTEST") && unit.parent() != null)) {
           addEquality(unit, Unit.createConstant("", value), join, scope);
+        } else if (unit == null
+            && label != null
+            && label.parent() == null
+            && !conjunct.is("NULLTEST")) {
+          // One label selects one unit, whose name is unknown.
+          addEquality(
+              label, Unit.createConstant("", List.of(label.identity(), value)), join, scope);
         }
-      } else if (conjunct.is("OPEXPR")) {
-        for (List<QueryTree> pair :
+      } else {
+        for (EqualOperands.Pair pair :
             new EqualOperands(catalog, QueryTree.ABSENT).listPairs(conjunct, true)) {
-          addComparison(pair.getFirst(), pair.getLast(), join, scope);
+          if (provesEquality(pair, false, scope)) {
+            addComparison(pair.left(), pair.right(), join, scope);
+          }
         }
       }
     }
@@ -190,17 +208,15 @@ final class UnitEqualities {
           } else if (branch.subject().is("VAR")) {
             addSingleValue(evaluateOperand(branch.subject(), scope).value(), test, scope);
           }
-          for (List<QueryTree> pair : equalOperands.listPairs(test, true)) {
-            addComparison(
-                inlineConstant(pair.getFirst()), inlineConstant(pair.getLast()), test, scope);
+          for (EqualOperands.Pair pair : equalOperands.listPairs(test, true)) {
+            if (provesEquality(pair, false, scope)) {
+              addComparison(inlineConstant(pair.left()), inlineConstant(pair.right()), test, scope);
+            }
           }
           for (QueryTree failedTest : branch.failedTests()) {
-            for (List<QueryTree> pair : equalOperands.listPairs(failedTest, false)) {
-              // A test also fails in the rows that an outer join has added.
-              if (pair.stream()
-                  .allMatch(
-                      side -> isConstant(side) ? !side.isNullLiteral() : isRootUnit(side, scope))) {
-                addComparison(pair.getFirst(), pair.getLast(), test, scope);
+            for (EqualOperands.Pair pair : equalOperands.listPairs(failedTest, false)) {
+              if (provesEquality(pair, true, scope)) {
+                addComparison(pair.left(), pair.right(), test, scope);
               }
             }
             addValues(failedTest, false, branch.subject(), scope);
@@ -211,7 +227,7 @@ final class UnitEqualities {
 
   private QueryTree inlineConstant(QueryTree operand) {
     QueryTree definition = scopes.resolveDefinition(operand);
-    return isConstant(definition) && !definition.hasAggregate() ? definition : operand;
+    return isConstant(definition) ? definition : operand;
   }
 
   /** Adds the equality that {@code column} implies if a subquery defines it as unit = constant. */
@@ -227,6 +243,24 @@ final class UnitEqualities {
     if (unit != null && value != null) {
       scope.addEquality(unit, Unit.createConstant("", value));
     }
+  }
+
+  /**
+   * Returns whether no NULL can hide a difference between the units of a pair whose comparison is
+   * true, or else NULL if {@code orNull}. Where an outer join makes a root unit NULL, its amounts
+   * are NULL too; a unit with a parent is NULL beside the parent's amounts.
+   */
+  private boolean provesEquality(EqualOperands.Pair pair, boolean orNull, UnitScope scope) {
+    if (!pair.isNullSafe() && !orNull) {
+      return true;
+    }
+    List<QueryTree> unknownSides =
+        Stream.of(pair.left(), pair.right())
+            .filter(side -> conditions.findText(side) == null)
+            .toList();
+    boolean hasText = unknownSides.size() < 2;
+    boolean hasRoots = unknownSides.stream().allMatch(side -> isRootUnit(side, scope));
+    return pair.isNullSafe() ? hasText || hasRoots : hasText && hasRoots && !hasNullableUnit;
   }
 
   private boolean isRootUnit(QueryTree operand, UnitScope scope) {
@@ -275,7 +309,7 @@ final class UnitEqualities {
   private @Nullable Unit createUnit(QueryTree operand, Unit other, UnitScope scope) {
     Map<QueryTree, Integer> levelsByColumn = operand.findFreeColumns();
     String name = other.columnName();
-    if (catalog.isVolatile(operand) || name.isEmpty()) {
+    if (hasHiddenInput(operand) || name.isEmpty()) {
       return null;
     }
     if (isConstant(operand)) {
@@ -302,15 +336,16 @@ final class UnitEqualities {
   }
 
   private boolean isConstant(QueryTree operand) {
-    return operand.findFreeColumns().isEmpty()
-        && !catalog.isVolatile(operand)
-        && !readsWorkingTable(operand);
+    return operand.findFreeColumns().isEmpty() && !hasHiddenInput(operand);
   }
 
-  /** The working table of a recursive query changes with each iteration. */
-  private static boolean readsWorkingTable(QueryTree operand) {
-    return operand.findAll("RANGETBLENTRY").stream()
-        .anyMatch(relation -> relation.get("self_reference").is("true"));
+  /** Returns whether {@code operand} can vary although the columns that it names do not. */
+  private boolean hasHiddenInput(QueryTree operand) {
+    return catalog.isVolatile(operand)
+        || operand.hasRowFunction()
+        || scopes.readsVaryingTable(operand)
+        // The operand of an enclosing simple CASE, under a cast.
+        || (!operand.findAll("CASETESTEXPR").isEmpty() && operand.findAll("CASEEXPR").isEmpty());
   }
 
   /** The condition of an outer join says nothing about the rows of its preserved side. */

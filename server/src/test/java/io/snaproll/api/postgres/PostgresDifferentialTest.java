@@ -3,6 +3,7 @@ package io.snaproll.api.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.base.Throwables;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -61,10 +62,8 @@ class PostgresDifferentialTest {
     postgres = new ReferencePostgres(postgresDirectory);
     reference = postgres.connect(TEXT_FORMAT);
     ReferencePostgres.copyViews(node, reference);
-    // The unit check refuses random sums of products, so they read a view without a unit.
     node.changeSchema(
         "CREATE MATERIALIZED VIEW numbers AS " + SqlNode.SELECTS_BY_VIEW.get("shipments"));
-    SqlNode.query(reference, "CREATE TABLE numbers AS TABLE shipments");
   }
 
   @AfterAll
@@ -193,12 +192,9 @@ class PostgresDifferentialTest {
     int oneSidedErrorCount = 0;
     for (int i = 0; i < QUERY_COUNT; i++) {
       String zone = assignRandomZone(zoneRandom);
-      String sql =
-          expressions
-              .expandAny(usesColumns ? VIEW_TEMPLATES : List.of("SELECT <v>"))
-              .replace("shipments", "numbers");
+      String sql = expressions.expandAny(usesColumns ? VIEW_TEMPLATES : List.of("SELECT <v>"));
       List<String> expected = readResult(reference, sql, List.of(), false);
-      List<String> actual = readResult(connection, sql, List.of(), false);
+      List<String> actual = readWithUnitsIfAccepted(sql);
       if (expected.equals(DATA_EXCEPTION) != actual.equals(DATA_EXCEPTION)) {
         oneSidedErrorCount++;
       } else if (!expected.equals(DATA_EXCEPTION)) {
@@ -225,6 +221,18 @@ class PostgresDifferentialTest {
     assertThat(readResult(connection, "SELECT " + expression, List.of(), true))
         .isEqualTo(readResult(reference, "SELECT " + expression, List.of(), true))
         .isEqualTo(DATA_EXCEPTION);
+  }
+
+  /** The unit check refuses some random sums of products, which then read a view without a unit. */
+  private static List<String> readWithUnitsIfAccepted(String sql) throws SQLException {
+    try {
+      return readResult(connection, sql, List.of(), false);
+    } catch (SQLException e) {
+      if (!Throwables.getStackTraceAsString(e).contains("different units")) {
+        throw e;
+      }
+      return readResult(connection, sql.replace("shipments", "numbers"), List.of(), false);
+    }
   }
 
   /** Returns a line of names and types, and then the rows. */

@@ -28,6 +28,9 @@ class SqlUnitsTest {
   @BeforeAll
   static void startNode() throws Exception {
     node = new SqlNode(directory, 60_000, 60);
+    node.changeSchema(
+        "CREATE MATERIALIZED VIEW nullable_units WITH (unit_column = 'note') AS SELECT note,"
+            + " SUM(cents) AS cents FROM sales GROUP BY 1");
     connection = node.connect();
   }
 
@@ -154,6 +157,28 @@ class SqlUnitsTest {
     SELECT seller_id || currency, SUM(gross_cents) FROM revenue GROUP BY 1
     SELECT h.size || ' ' || r.currency, SUM(r.gross_cents) FROM revenue r LEFT JOIN shipments h USING (seller_id) GROUP BY 1
     SELECT seller_id || ' ' || currency, SUM(gross_cents) FROM revenue GROUP BY ROLLUP (1)
+    SELECT SUM(CASE WHEN currency <> NULLIF('', '') THEN 0 ELSE gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency <> (SELECT currency FROM revenue WHERE false) THEN 0 ELSE gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN r.currency <> h.currency THEN 0 ELSE r.gross_cents END) FROM revenue r LEFT JOIN shipments h ON false GROUP BY h.currency
+    SELECT SUM(CASE WHEN note <> 'a' THEN 0 ELSE cents END) FROM nullable_units
+    SELECT SUM(CASE WHEN h.currency IS NOT DISTINCT FROM NULLIF('', '') THEN r.gross_cents END) FROM revenue r LEFT JOIN shipments h ON h.currency = r.currency AND h.seller_id < 0
+    SELECT SUM((WITH t AS (SELECT r.currency code) SELECT SUM(gross_cents) FROM revenue WHERE currency = (SELECT code FROM t))) FROM revenue r
+    SELECT SUM((WITH t AS (SELECT r.currency code), u AS (TABLE t) SELECT SUM(gross_cents) FROM revenue WHERE currency = (TABLE u))) FROM revenue r
+    SELECT SUM(CASE WHEN currency = code THEN gross_cents END) FROM revenue, (SELECT unnest(ARRAY['USD', 'EUR']) code) t
+    SELECT SUM(g) FROM (SELECT CASE WHEN currency = (ARRAY['USD', 'EUR'])[row_number() OVER ()] THEN gross_cents END g FROM revenue) t
+    SELECT SUM(g) FROM (SELECT CASE WHEN currency = (ARRAY['USD', 'EUR'])[COUNT(*)] THEN SUM(gross_cents) END g FROM revenue GROUP BY currency) t
+    SELECT SUM(CASE code WHEN currency::bpchar THEN gross_cents END) FROM revenue, (VALUES ('USD'::varchar), ('EUR')) t(code)
+    SELECT b, SUM(r) FROM (SELECT currency a, currency b, gross_cents g, 0 r FROM revenue UNION ALL SELECT currency, 'all', 0, refund_cents FROM revenue) t GROUP BY 1
+    SELECT x + y FROM (SELECT currency a, currency b, gross_cents g, 0 x, 0 y FROM revenue UNION ALL SELECT r.currency, h.currency, 0, r.gross_cents, h.gross_cents FROM revenue r, shipments h) t
+    WITH t AS (TABLE revenue) SELECT a.g + b.g FROM (SELECT 'home' k, gross_cents g FROM t WHERE currency = 'USD' UNION ALL SELECT 'abroad', gross_cents FROM t WHERE currency = 'EUR') a JOIN (SELECT 'home' k, gross_cents g FROM t WHERE currency = 'EUR' UNION ALL SELECT 'abroad', gross_cents FROM t WHERE currency = 'USD') b USING (k)
+    SELECT g + gross_cents FROM (SELECT 'USD' currency, gross_cents g FROM revenue WHERE currency = 'EUR' UNION ALL SELECT 'JPY', gross_cents FROM revenue WHERE currency = 'JPY') t JOIN revenue USING (currency)
+    WITH t AS (SELECT SUM(gross_cents) FILTER (WHERE currency = 'USD') u, SUM(gross_cents) FILTER (WHERE currency = 'EUR') e FROM revenue) SELECT x + y FROM (SELECT 'a' k, u x, e y FROM t UNION ALL SELECT 'b', e, u FROM t) v
+    SELECT SUM(g) FILTER (WHERE k = 'a') + SUM(g) FILTER (WHERE k = 'b') FROM (SELECT 'a' k, gross_cents g FROM revenue WHERE currency = 'USD' UNION ALL SELECT 'b', gross_cents FROM revenue WHERE currency = 'EUR') t
+    SELECT SUM(gross_cents / sign(gross_cents)) FROM revenue
+    SELECT SUM(gross_cents / length(gross_cents::text)) FROM revenue
+    SELECT jsonb_path_query(jsonb_agg(gross_cents), '$[0] + $[1]') FROM revenue
+    SELECT JSON_VALUE(jsonb_agg(gross_cents), '$[0] + $[1]') FROM revenue
+    SELECT r.day + r.gross_cents::int + h.gross_cents::int - r.day FROM revenue r, shipments h
     """
         .lines();
   }
@@ -298,6 +323,16 @@ class SqlUnitsTest {
     SELECT concat(seller_id, '-', currency), SUM(gross_cents) FROM revenue GROUP BY 1
     SELECT m, SUM(g) FROM (SELECT concat_ws(' ', day, seller_id, currency) m, gross_cents g FROM revenue) t GROUP BY 1
     SELECT d, SUM(gross_cents) FROM generate_series(0, 9) d LEFT JOIN revenue ON seller_id = d WHERE currency = 'USD' OR currency IS NULL GROUP BY 1
+    SELECT upper(trim(currency)), SUM(gross_cents) FROM revenue GROUP BY 1
+    SELECT SUM(gross_cents) OVER (PARTITION BY lower(currency)) FROM revenue
+    SELECT SUM(gross_cents) FROM revenue WHERE currency IS NOT DISTINCT FROM upper('usd')
+    SELECT SUM(a.cents - b.cents) FROM nullable_units a JOIN nullable_units b ON a.note IS NOT DISTINCT FROM b.note GROUP BY a.note
+    SELECT SUM(CASE WHEN note IS DISTINCT FROM 'a' THEN 0 ELSE cents END) FROM nullable_units
+    SELECT SUM(sign(gross_cents)) FROM revenue
+    SELECT SUM(gross_cents) FROM revenue WHERE (currency = 'USD') IS TRUE
+    SELECT SUM(g) FILTER (WHERE k = 'a'), SUM(CASE WHEN k = 'b' THEN g END) FROM (SELECT 'a' k, gross_cents g FROM revenue WHERE currency = 'USD' UNION ALL SELECT 'b', gross_cents FROM revenue WHERE currency = 'EUR') t
+    SELECT currency, SUM(abs(gross_cents) * sign(refund_cents)) - SUM(floor(refund_cents)::bigint) FROM revenue GROUP BY 1
+    SELECT k, SUM(g) - SUM(r) FROM (SELECT 'a' k, gross_cents g, 0 r FROM revenue WHERE currency = 'USD' UNION ALL SELECT 'a', 0, refund_cents FROM revenue WHERE currency = 'USD' UNION ALL SELECT 'b', gross_cents, refund_cents FROM revenue WHERE currency = 'EUR') t GROUP BY 1
     """
         .lines();
   }
@@ -349,10 +384,33 @@ class SqlUnitsTest {
   }
 
   @Test
-  void refusesATargetUnitThatVariesWithoutBeingAUnit() {
+  void aFailedComparisonWithAParameterSelectsOneUnitUnlessItIsNull() throws SQLException {
+    String sql = "SELECT SUM(CASE WHEN currency <> ? THEN 0 ELSE gross_cents END) FROM revenue";
+    assertThat(query(connection, sql, "USD"))
+        .isEqualTo(
+            query(connection, "SELECT SUM(gross_cents) FROM revenue WHERE currency = 'USD'"));
+    assertThat(catchThrowable(() -> query(connection, sql, (Object) null)))
+        .hasMessageContaining("different units");
+  }
+
+  @Test
+  void comparesTheValueOfATargetUnit() throws SQLException {
+    String sql =
+        "SELECT SUM(CASE WHEN currency = ? THEN gross_cents ELSE convert_unit(gross_cents, 2, ?)"
+            + " END) FROM revenue";
+    assertThat(query(connection, sql, "USD", "USD"))
+        .isEqualTo(query(connection, sql.replace("?", "'USD'")));
+    assertThat(catchThrowable(() -> query(connection, sql, "USD", "EUR")))
+        .hasMessageContaining("different units");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"note", "unnest(ARRAY['USD', 'EUR'])"})
+  void refusesATargetUnitThatVariesWithoutBeingAUnit(String target) {
     assertRefused(
         connection,
-        "SELECT SUM(convert_unit(gross_cents, 2, note)) FROM shipments",
+        "SELECT SUM(g) FROM (SELECT convert_unit(gross_cents, 2, %s) g FROM shipments) t"
+            .formatted(target),
         "42803",
         "third argument of convert_unit");
   }
