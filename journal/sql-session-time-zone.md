@@ -15,7 +15,7 @@ connection, so `hour::date = '2027-01-05'` summed the day of UTC, without a warn
 
 ## Decision
 
-- A plan does not depend on the zone: a literal without an offset is compiled as a `timestamp` with a cast, and each execution has the zone. So the plan cache needs no other key.
+- A plan does not depend on the zone: a literal without an offset is compiled as a local time, and each execution has the zone of its Parse message. So the plan cache needs no other key.
 - The engine finds the transitions from 1900 to 2100 by sampling each day and bisecting. A conversion without a known offset throws the error that already passes a tile to the
   engine. No analysis decides whether a statement depends on the zone, so no such analysis can be wrong.
 - IANA names and pgJDBC's `GMT-09:00` are accepted without an engine. The engine decides every other spelling, once for each node.
@@ -40,6 +40,6 @@ Tiles of the first row started no engine. The first statement that needed offset
 - Wrong guess: that the name which `SHOW` returns can be assigned again. PostgreSQL names `INTERVAL '1 hour 1 second'` `<+01:00:01>-01:00:01`, and refuses that name as a zone with leap seconds. The comparison with PostgreSQL found it.
 - A POSIX rule can change the offset twice within a day, which daily samples miss. Such a zone gets no offsets.
 - The engine folds time functions while it plans, so a `set_config` among other expressions would act later than in PostgreSQL. Only a `SELECT` of nothing but its calls is followed.
-- PostgreSQL reads a prepared statement's literals in the zone of its Parse message, until something invalidates its plan. The node uses the zone of each execution, because it replans at other times than PostgreSQL does.
+- PostgreSQL reads a prepared statement's literals in the zone of its Parse message, until something invalidates its plan. The first version used the zone of each execution, which gave psycopg another total once it had prepared a repeated statement. Now the connection's statement keeps the zone, and the engine gets a `SET` between its Parse and Bind. The node keeps that zone after a schema change too, where PostgreSQL takes the current one.
 
 **Tests.** `PostgresTimeZoneTest`, the zones that `PostgresDifferentialTest` draws, and `PostgresClientsTest`. In one further run, tiles and the engine agreed on 100 random times in each of the engine's 599 zones.

@@ -141,7 +141,7 @@ final class EngineExecution {
               statement.query(),
               catalog,
               prepared.parameterTypes(),
-              frame.settings,
+              frame.settings.assignZone(frame.literalZone),
               planning);
       if (!prepared.hasColumns(parsed.columns())) {
         throw SqlState.FEATURE_NOT_SUPPORTED.createError(
@@ -152,7 +152,14 @@ final class EngineExecution {
         values.add(type.encodeValue(frame.parameters.get(values.size())));
       }
       var binding =
-          new EngineConnection.Binding(parsed.sql(), parsed.description().parameterOids(), values);
+          new EngineConnection.Binding(
+              parsed.sql(),
+              parsed.description().parameterOids(),
+              values,
+              frame.literalZone.equals(frame.zone)
+                  ? null
+                  : new EngineConnection.Assignments(
+                      frame.literalZone.formatAssignment(), frame.zone.formatAssignment()));
       assignSession(connection, 0, false);
       QueryTree tree = parsed.description().tree();
       EngineCatalog objects =

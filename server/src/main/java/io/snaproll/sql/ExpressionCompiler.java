@@ -79,8 +79,10 @@ final class ExpressionCompiler {
       case NumberLiteral(String text) -> compileNumberLiteral(text);
       // A plan serves sessions of every zone.
       case StringLiteral(String text)
-          when defaultType == SqlType.TIMESTAMPTZ && Times.lacksOffset(text) ->
-          compile(expression, SqlType.TIMESTAMP).castTo(defaultType);
+          when defaultType == SqlType.TIMESTAMPTZ && Times.lacksOffset(text) -> {
+        long localTime = (Long) Values.parse(SqlType.TIMESTAMP, text);
+        yield new Term(defaultType, frame -> frame.literalZone.toInstant(localTime));
+      }
       case StringLiteral(String text) -> {
         Object constant = Values.parse(defaultType, text);
         yield new Term(defaultType, _ -> constant);
@@ -122,8 +124,8 @@ final class ExpressionCompiler {
       return new Term(
           defaultType,
           frame ->
-              defaultType == SqlType.TIMESTAMPTZ && !frame.zone.isUtc()
-                  ? Values.parseArray(defaultType, text, frame.zone)
+              defaultType == SqlType.TIMESTAMPTZ && !frame.literalZone.isUtc()
+                  ? Values.parseArray(defaultType, text, frame.literalZone)
                   : elements);
     }
     if (array instanceof Call cast

@@ -14,11 +14,21 @@ final class Frame {
   final long timeMicros;
   final Settings settings;
   final SessionZone zone;
+
+  /** The zone of a timestamptz literal without an offset. */
+  final SessionZone literalZone;
+
   long snapshotId;
   RowSet rows = NO_ROWS;
   int row;
 
-  Frame(Caller caller, List<@Nullable Object> parameters, long timeMillis, Settings settings) {
+  Frame(
+      Caller caller,
+      List<@Nullable Object> parameters,
+      long timeMillis,
+      Settings settings,
+      SessionZone literalZone) {
+    this.literalZone = literalZone;
     this.settings = settings;
     zone = settings.zone();
     this.caller = caller;

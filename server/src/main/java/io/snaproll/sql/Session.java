@@ -158,7 +158,7 @@ public final class Session {
 
   /** Returns a future that is complete or completes on the executor. */
   public CompletableFuture<List<Prepared>> prepare(String text, List<ParameterType> types) {
-    SqlRequest request = startStep();
+    SqlRequest request = startStep(getZone());
     return superviseStep(service.prepare(request, text, types), request.timer());
   }
 
@@ -167,9 +167,15 @@ public final class Session {
     return lastSnapshotId;
   }
 
-  /** Returns a future that is complete or completes on the executor. */
+  /**
+   * Returns a future that is complete or completes on the executor. {@code parseZone} was the
+   * session's zone when the client prepared the statement.
+   */
   public CompletableFuture<Result> execute(
-      Prepared prepared, List<@Nullable Object> parameters, boolean[] isBinary) {
+      Prepared prepared,
+      List<@Nullable Object> parameters,
+      boolean[] isBinary,
+      SessionZone parseZone) {
     Statement statement = prepared.statement;
     if (status == Status.FAILED
         && statement != Control.COMMIT
@@ -184,7 +190,9 @@ public final class Session {
     }
     return switch (statement) {
       case Statement.Deferred _ -> throw new IllegalArgumentException("statement is not prepared");
-      case Statement.Read _ -> select(prepared, parameters, isBinary);
+      // PostgreSQL analyzes the query of a COPY at each execution.
+      case Statement.Read _ ->
+          select(prepared, parameters, isBinary, prepared.isCopy() ? getZone() : parseZone);
       case Statement.Savepoint savepoint -> complete(applySavepoint(savepoint));
       case Statement.Cleanup cleanup -> complete(cleanup.command());
       case Statement.Assign assign ->
@@ -254,11 +262,14 @@ public final class Session {
   }
 
   private CompletableFuture<Result> select(
-      Prepared prepared, List<@Nullable Object> parameters, boolean[] isBinary) {
+      Prepared prepared,
+      List<@Nullable Object> parameters,
+      boolean[] isBinary,
+      SessionZone literalZone) {
     if (pin == null) {
       transactionTimeMillis = service.cluster().environment().currentTimeMillis();
     }
-    SqlRequest request = startStep();
+    SqlRequest request = startStep(literalZone);
     timer = null;
     RequestContext context = service.createContext(RequestOwners.selectQueryPool(caller), owner);
     AtomicBoolean isFinished = new AtomicBoolean();
@@ -293,11 +304,11 @@ public final class Session {
         .thenApply(this::recordSnapshot);
   }
 
-  private SqlRequest startStep() {
+  private SqlRequest startStep(SessionZone literalZone) {
     stepCount++;
     timer = timer == null ? service.startTimer(caller) : timer;
     timer.resume();
-    return new SqlRequest(caller, getReadOptions(), executor, timer, settings);
+    return new SqlRequest(caller, getReadOptions(), executor, timer, settings, literalZone);
   }
 
   /** Lets statement_timeout and a cancel request end {@code step}. */
@@ -403,7 +414,7 @@ public final class Session {
     } else if (value == null) {
       changeSettings(name, isLocal, base -> base.resetValue(setting, defaults));
     } else if (setting == Setting.TIME_ZONE) {
-      SqlRequest request = startStep();
+      SqlRequest request = startStep(getZone());
       timer = null;
       return superviseStep(service.resolveZone(request, value), request.timer())
           .thenAccept(zone -> changeSettings(name, isLocal, base -> base.assignZone(zone)));

@@ -76,7 +76,7 @@ public final class SessionZone {
     return new SessionZone(name, true);
   }
 
-  String name() {
+  public String name() {
     return name;
   }
 

@@ -10,15 +10,17 @@ import java.util.concurrent.Executor;
  *
  * @param options choose the schema too
  * @param executor single-threaded; the statement's futures complete on it
+ * @param literalZone the session's zone at Parse, in which PostgreSQL reads a statement's literals
  */
 public record SqlRequest(
     Caller caller,
     ReadOptions options,
     Executor executor,
     StatementTimer timer,
-    Settings settings) {
+    Settings settings,
+    SessionZone literalZone) {
   /** Creates a request outside a session, which has the default settings. */
   public SqlRequest(Caller caller, ReadOptions options, Executor executor, StatementTimer timer) {
-    this(caller, options, executor, timer, Settings.DEFAULT);
+    this(caller, options, executor, timer, Settings.DEFAULT, SessionZone.UTC);
   }
 }

@@ -194,7 +194,9 @@ public final class SqlService {
       RequestContext context,
       LongConsumer snapshotListener) {
     request.caller().checkPermission(Permission.QUERY);
-    Frame frame = new Frame(request.caller(), parameters, timeMillis, request.settings());
+    Frame frame =
+        new Frame(
+            request.caller(), parameters, timeMillis, request.settings(), request.literalZone());
     CompletableFuture<Result> tile =
         trySelectTile(request, prepared, frame, isBinary, context, snapshotListener);
     if (tile != null && tile.state() == Future.State.SUCCESS) {
@@ -202,7 +204,7 @@ public final class SqlService {
     }
     Supplier<CompletableFuture<Result>> engine =
         () ->
-            frame.zone.needsOffsets()
+            frame.zone.needsOffsets() || frame.literalZone.needsOffsets()
                 ? loadOffsets(request, context)
                     .thenComposeAsync(
                         _ ->
@@ -258,6 +260,7 @@ public final class SqlService {
             request.timer(),
             engine -> {
               zone.loadOffsets(engine.connectWithAnyViews(), context);
+              request.literalZone().loadOffsets(engine.connectWithAnyViews(), context);
               return zone;
             });
   }
@@ -400,6 +403,10 @@ public final class SqlService {
     return new EngineExecution.Reader() {
       @Override
       public Catalog getCatalog() {
+        // The catalog shows the granted views, also to a statement that reads none.
+        if (request.caller().role() == AccessRole.SELLER && cluster.grantLease().isExpired()) {
+          throw cluster.grantLease().createExpiryError();
+        }
         return getPlanCache(request.options()).getCatalog(request.caller());
       }
 

@@ -53,7 +53,7 @@ class PlannerTest {
       return;
     }
     Plan plan = prepared.plan;
-    Frame frame = new Frame(Caller.LOCAL, List.of(), 0, Settings.DEFAULT);
+    Frame frame = new Frame(Caller.LOCAL, List.of(), 0, Settings.DEFAULT, SessionZone.UTC);
     QueryBuilder builder = new QueryParser(SCHEMA).startQuery("v", null);
     long endRow = Plan.evaluateCount(plan.limit(), Long.MAX_VALUE, frame);
     assertThat(plan.pushdown().buildQuery(builder, frame, endRow).text())

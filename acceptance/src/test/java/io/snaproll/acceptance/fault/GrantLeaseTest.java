@@ -99,7 +99,11 @@ class GrantLeaseTest {
         "the lease has passed", () -> Waiting.getMonotonicMillis() - revokeMillis > LEASE_MILLIS);
     cluster.getNode(1).resumeProcess();
 
-    assertThat(sendReads()).extracting(Response::status).doesNotContain(200);
+    assertThat(sendReads())
+        .filteredOn(response -> response.status() == 200)
+        .extracting(Response::body)
+        .as("only a catalog without the view is answered")
+        .allSatisfy(body -> assertThat(body).contains("[[\"seller_daily_refunds\"]]"));
     waitUntil("the node has the REVOKE", () -> sendGet(TILE).status() == 404);
   }
 
@@ -108,7 +112,8 @@ class GrantLeaseTest {
         sendGet(TILE),
         sendGet(TILE + "&format=csv"),
         sendSql(STATEMENTS.getFirst(), ""),
-        sendSql(STATEMENTS.getLast(), ""));
+        sendSql(STATEMENTS.getLast(), ""),
+        sendSql("SELECT table_name FROM information_schema.tables", ""));
   }
 
   private Response sendGet(String path) {

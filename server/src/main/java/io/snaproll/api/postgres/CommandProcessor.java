@@ -155,7 +155,13 @@ final class CommandProcessor {
           "",
           0,
           statement.getSizeBytes(),
-          () -> new Portal(statement, List.of(), new boolean[statement.columns().size()]));
+          () ->
+              new Portal(
+                  statement,
+                  List.of(),
+                  new boolean[statement.columns().size()],
+                  session.getZone(),
+                  session.getZone()));
     }
     return statements;
   }
@@ -212,7 +218,8 @@ final class CommandProcessor {
                         "a prepared statement cannot have several commands");
                   }
                   Prepared prepared = statements.isEmpty() ? null : statements.getFirst();
-                  objects.addStatement(name, Statement.create(text, types, prepared, byteCount));
+                  objects.addStatement(
+                      name, Statement.create(text, types, session.getZone(), prepared, byteCount));
                 }),
         _ -> writer.begin('1').end());
   }
@@ -255,7 +262,9 @@ final class CommandProcessor {
           List<@Nullable Object> parameters = readParameters(message, statement.parameterTypes());
           boolean[] isBinary = expandFormats(message.readFormats(), statement.columns().size());
           message.expectEnd();
-          return prepared == null ? null : new Portal(prepared, parameters, isBinary);
+          return prepared == null
+              ? null
+              : new Portal(prepared, parameters, isBinary, statement.zone(), session.getZone());
         });
   }
 

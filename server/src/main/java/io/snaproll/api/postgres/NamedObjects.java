@@ -6,6 +6,7 @@ import io.snaproll.sql.ParameterType;
 import io.snaproll.sql.Prepared;
 import io.snaproll.sql.ResultColumn;
 import io.snaproll.sql.Session;
+import io.snaproll.sql.SessionZone;
 import io.snaproll.sql.SqlMemory;
 import io.snaproll.sql.error.SqlState;
 import java.lang.ref.WeakReference;
@@ -29,25 +30,32 @@ final class NamedObjects implements Session.Listener {
    * The content of a Parse message, and its description. The node's cache owns the plan, which can
    * be a hundred times as large as the text, so it may have to be made again.
    *
+   * @param zone the session's at Parse
    * @param prepared null if the text has no statement
    * @param byteCount its share of the limit
    */
   record Statement(
       String text,
       List<ParameterType> declaredTypes,
+      SessionZone zone,
       @Nullable WeakReference<Prepared> prepared,
       List<ParameterType> parameterTypes,
       List<ResultColumn> columns,
       int byteCount) {
 
     static Statement create(
-        String text, List<ParameterType> types, @Nullable Prepared prepared, int messageByteCount) {
+        String text,
+        List<ParameterType> types,
+        SessionZone zone,
+        @Nullable Prepared prepared,
+        int messageByteCount) {
       if (prepared == null) {
-        return new Statement(text, types, null, types, List.of(), messageByteCount);
+        return new Statement(text, types, zone, null, types, List.of(), messageByteCount);
       }
       return new Statement(
           text,
           types,
+          zone,
           new WeakReference<>(prepared),
           prepared.parameterTypes(),
           prepared.columns(),
@@ -56,7 +64,13 @@ final class NamedObjects implements Session.Listener {
 
     Statement withPlan(Prepared current) {
       return new Statement(
-          text, declaredTypes, new WeakReference<>(current), parameterTypes, columns, byteCount);
+          text,
+          declaredTypes,
+          zone,
+          new WeakReference<>(current),
+          parameterTypes,
+          columns,
+          byteCount);
     }
 
     /** The message has the name and the text. */

@@ -15,6 +15,7 @@ import io.snaproll.sql.SessionZone;
 import io.snaproll.sql.SqlType;
 import io.snaproll.sql.Values;
 import io.snaproll.sql.engine.EngineConnection;
+import io.snaproll.sql.error.SqlState;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,13 +27,22 @@ final class Portal {
   private final List<@Nullable Object> parameters;
   private final SqlType[] types;
   private final boolean[] isBinary;
+  private final SessionZone parseZone;
+  private final SessionZone bindZone;
   private @Nullable Result result;
   private SessionZone zone = SessionZone.UTC;
   private int nextRow;
   private boolean isClosed;
 
   /** {@code isBinary} has the format of each column. */
-  Portal(Prepared statement, List<@Nullable Object> parameters, boolean[] isBinary) {
+  Portal(
+      Prepared statement,
+      List<@Nullable Object> parameters,
+      boolean[] isBinary,
+      SessionZone parseZone,
+      SessionZone bindZone) {
+    this.parseZone = parseZone;
+    this.bindZone = bindZone;
     this.statement = statement;
     this.parameters = parameters;
     this.isBinary = isBinary;
@@ -71,7 +81,13 @@ final class Portal {
       return completedFuture(result);
     }
     zone = session.getZone();
-    return session.execute(statement, parameters, isBinary).thenApply(this::keepResult);
+    // PostgreSQL decodes parameters at Bind, but the engine gets them only now.
+    if (statement.isSelect() && !parameters.isEmpty() && !zone.name().equals(bindZone.name())) {
+      throw SqlState.FEATURE_NOT_SUPPORTED.createError(
+          "the portal's parameters were bound in TimeZone=%s, and the session now has TimeZone=%s; bind them again"
+              .formatted(bindZone.name(), zone.name()));
+    }
+    return session.execute(statement, parameters, isBinary, parseZone).thenApply(this::keepResult);
   }
 
   boolean isPendingSelect() {

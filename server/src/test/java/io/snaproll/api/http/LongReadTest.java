@@ -86,7 +86,8 @@ class LongReadTest {
     Session session = createSession();
     Prepared statement = runWithExpiries(session.prepare(SQL, List.of())).getFirst();
 
-    Result result = runWithExpiries(session.execute(statement, List.of(), new boolean[0]));
+    Result result =
+        runWithExpiries(session.execute(statement, List.of(), new boolean[0], session.getZone()));
 
     assertThat(List.of(result.rows().getValue(0, 0), result.rows().getValue(0, 1)))
         .containsExactly("1", "3");
@@ -138,7 +139,9 @@ class LongReadTest {
           session
               .prepare(text, List.of())
               .thenCompose(
-                  prepared -> session.execute(prepared.getFirst(), List.of(), new boolean[0]));
+                  prepared ->
+                      session.execute(
+                          prepared.getFirst(), List.of(), new boolean[0], session.getZone()));
       runTasksUntil(result::isDone);
       result.get().release();
     }

@@ -2,6 +2,7 @@ package io.snaproll.api.postgres;
 
 import static io.snaproll.api.postgres.RawPostgresClient.ERROR_PREFIX;
 import static io.snaproll.api.postgres.SqlNode.query;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -190,6 +191,49 @@ class PostgresTimeZoneTest {
             .as("seed=%d %s %s %s", SEED, sql, oids, parameters)
             .isEqualTo(expected.stream().sorted().toList());
       }
+    }
+  }
+
+  /** The literals have the zone of Parse, and all else that of Bind. */
+  @ParameterizedTest
+  @CsvSource({"UTC, America/New_York", "America/New_York, UTC", "Europe/Lisbon, Asia/Kabul"})
+  void aPreparedStatementKeepsTheZoneOfItsLiterals(String parseZone, String bindZone)
+      throws IOException {
+    SplittableRandom random = new SplittableRandom(SEED);
+    try (RawPostgresClient client = RawPostgresClient.logIn(node.port);
+        RawPostgresClient reference = RawPostgresClient.logIn(postgres.port)) {
+      for (int i = 0; i < QUERY_COUNT; i++) {
+        String sql =
+            expandRule("statement", "2024-03-09", random).replace("$1", "timestamptz '2024-03-10'");
+        String text = i % 10 == 0 ? "COPY (" + sql + ") TO STDOUT" : sql;
+        List<List<String>> results = new ArrayList<>();
+        for (RawPostgresClient server : List.of(client, reference)) {
+          server.queryText("SET TIME ZONE '" + parseZone + "'");
+          server.sendParse("s" + i, text);
+          server.sync();
+          server.queryText("SET TIME ZONE '" + bindZone + "'");
+          server.sendBind("", "s" + i);
+          server.send('E', "", 0);
+          server.send('S');
+          results.add(server.readText().stream().sorted().toList());
+        }
+        assertThat(results.getFirst()).as("seed=%d %s", SEED, text).isEqualTo(results.getLast());
+      }
+    }
+  }
+
+  @Test
+  void refusesAPortalWhoseParametersWereBoundInAnotherZone() throws IOException {
+    try (RawPostgresClient client = RawPostgresClient.logIn(node.port)) {
+      client.queryText("BEGIN");
+      client.sendParse("", "SELECT COUNT(*) FROM usage WHERE instant < $1");
+      client.send('B', "p", "", (short) 0, (short) 1, 10, "2024-03-10".getBytes(UTF_8), (short) 0);
+      client.sync();
+      client.queryText("SET TIME ZONE 'Asia/Tokyo'");
+      client.send('E', "p", 0);
+      client.send('S');
+
+      assertThat(client.readText().getFirst()).contains("0A000", "TimeZone=UTC", "bind them again");
     }
   }
 

@@ -115,18 +115,23 @@ final class RawPostgresClient implements AutoCloseable {
     for (char type = ' '; type != 'Z'; ) {
       type = (char) input.readByte();
       ByteBuf body = Unpooled.wrappedBuffer(input.readNBytes(input.readInt() - Integer.BYTES));
-      if (type == 'E') {
-        String content = body.toString(UTF_8);
-        lines.clear();
-        lines.add(ERROR_PREFIX + content.substring(content.indexOf("\0C") + 2).replace('\0', ' '));
-      } else if (type == 'S') {
-        recordParameter(body.toString(UTF_8));
-      } else if (type == 'T' || type == 'D') {
-        StringJoiner line = new StringJoiner("|");
-        for (int count = body.readShort(); count > 0; count--) {
-          line.add(type == 'T' ? readField(body) : readValue(body));
+      switch (type) {
+        case 'E' -> {
+          String content = body.toString(UTF_8);
+          lines.clear();
+          lines.add(
+              ERROR_PREFIX + content.substring(content.indexOf("\0C") + 2).replace('\0', ' '));
         }
-        lines.add(line.toString());
+        case 'S' -> recordParameter(body.toString(UTF_8));
+        case 'd' -> lines.add(body.toString(UTF_8));
+        case 'T', 'D' -> {
+          StringJoiner line = new StringJoiner("|");
+          for (int count = body.readShort(); count > 0; count--) {
+            line.add(type == 'T' ? readField(body) : readValue(body));
+          }
+          lines.add(line.toString());
+        }
+        default -> {}
       }
     }
     return lines;
