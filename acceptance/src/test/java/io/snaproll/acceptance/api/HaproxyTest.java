@@ -13,11 +13,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the configurations of deploy/ in front of one node, with clients that stop reading. A curl
@@ -166,6 +169,34 @@ class HaproxyTest {
     Process download = startDownload("format=csv", "--http1.1");
     Launcher.killProcessTree(node);
     assertThat(finishDownload(download)).isEqualTo(CURL_PARTIAL_FILE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"haproxy.cfg", "haproxy-seller.cfg"})
+  void noResponseMayBeStored(String fileName) throws Exception {
+    Process node = fileName.equals("haproxy.cfg") ? startTlsNode() : startNode();
+    startHaproxy(fileName);
+
+    assertNoStore(200, "id=1");
+    assertNoStore(200, "id=1&format=csv");
+    assertNoStore(400, "limit=x");
+    if (scheme.equals("http")) {
+      assertNoStore(505, "id=1&format=csv", "--http2-prior-knowledge");
+    }
+    Launcher.killProcessTree(node);
+    Waiting.waitUntil("HAProxy answers 503", () -> queryView("id=1").getOutput().contains("503"));
+    assertNoStore(503, "id=1");
+  }
+
+  private void assertNoStore(int status, String parameters, String... options) {
+    ProcessBuilder curl = createCurl(1, formatTarget(parameters), options);
+    curl.command().add("--include");
+    List<String> lines =
+        Launcher.runToCompletion(curl).standardOutput().toLowerCase(Locale.ROOT).lines().toList();
+    assertThat(lines.getFirst()).contains(" " + status);
+    assertThat(lines)
+        .filteredOn(line -> line.startsWith("cache-control"))
+        .containsExactly("cache-control: no-store");
   }
 
   private ProcessBuilder createSlowRead(String... options) {
