@@ -27,9 +27,9 @@ class GrantScenarioTest {
       new Caller(AccessRole.SELLER, "s", new RowFilter("seller_id", "1"));
   private static final long LEASE_MICROS = GrantLease.DEFAULT_DURATION.toSeconds() * SECOND;
 
-  @Test
-  void nodeThatLacksARevokeRefusesSellersAfterTheLease() {
-    try (ScriptedCluster cluster = startCluster(1)) {
+  @ScriptedTest
+  void nodeThatLacksARevokeRefusesSellersAfterTheLease(long seed) {
+    try (ScriptedCluster cluster = startCluster(seed)) {
       Machine machine = cluster.getNode(2);
       cluster.partitionFromPeers(machine, 2 * LEASE_MICROS);
       machine.cutStore(cluster.scheduler.getNowMicros() + 2 * LEASE_MICROS);
@@ -42,9 +42,9 @@ class GrantScenarioTest {
     }
   }
 
-  @Test
-  void sellersAreAnsweredThroughAnOutageOfFifteenMinutesBesideANodeOnACopy() {
-    try (ScriptedCluster cluster = startCluster(2)) {
+  @ScriptedTest
+  void sellersAreAnsweredThroughAnOutageOfFifteenMinutesBesideANodeOnACopy(long seed) {
+    try (ScriptedCluster cluster = startCluster(seed)) {
       List<Machine> machines = List.copyOf(cluster.simulation.machines);
       long endMicros = cluster.scheduler.getNowMicros() + LEASE_MICROS + 30 * SECOND;
       machines.forEach(machine -> machine.cutStore(endMicros));
