@@ -65,6 +65,9 @@ export class RefusalError extends Error {
         : `The request was refused with status ${status}: ${detail}`,
     );
     this.status = status;
+    // Without the lake, a node cannot confirm that the view is missing.
+    this.lacksView =
+      status === 404 || (status === 503 && detail.includes("does not know the view"));
   }
 }
 

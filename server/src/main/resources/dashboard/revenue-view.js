@@ -130,7 +130,7 @@ async function fetchGrantedViews(revenueQueries, refundQueries, signal) {
   try {
     return await fetchPage([...revenueQueries, ...refundQueries], null, signal);
   } catch (error) {
-    if (error instanceof RefusalError && error.status === 404 && getClaims().role === "seller") {
+    if (error instanceof RefusalError && error.lacksView && getClaims().role === "seller") {
       return fetchPage(revenueQueries, null, signal);
     }
     throw error;

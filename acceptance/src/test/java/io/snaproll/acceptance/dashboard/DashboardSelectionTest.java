@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.snaproll.acceptance.dashboard.Browser.Download;
 import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
+import io.snaproll.acceptance.harness.Directories;
 import io.snaproll.acceptance.harness.Launcher;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -225,6 +226,21 @@ class DashboardSelectionTest {
       changeSchema(admin, "GRANT SELECT ON seller_daily_revenue, seller_daily_refunds TO seller");
     }
     browser.waitUntilTextContains("#reason-table", "damaged");
+  }
+
+  @Test
+  void showsASellerItsOneGrantedViewDuringAnOutageOfTheLake() throws IOException {
+    changeSchema(admin, "REVOKE SELECT ON seller_daily_refunds FROM seller");
+    Path renamedDirectory = cluster.getDirectory().resolve("renamed-lake");
+    Directories.moveDirectory(cluster.getLakeDirectory(), renamedDirectory);
+    try {
+      signInAsSeller42();
+      browser.waitUntilTextIs("#reason-table tbody", "Not available to sellers");
+    } finally {
+      Directories.moveDirectory(renamedDirectory, cluster.getLakeDirectory());
+      waitUntil("the node is ready", admin::isReady);
+      changeSchema(admin, "GRANT SELECT ON seller_daily_refunds TO seller");
+    }
   }
 
   private static void signInAsSeller42() {
