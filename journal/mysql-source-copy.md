@@ -41,3 +41,7 @@ MySQL 9.6 on loopback with TLS; seven columns, of which six are mapped. The mach
 | Delay at 250,000 updates/s, for 10 s | 844, 2,084 | 5,078, 5,726 | 847, 1,558 |
 
 The connector accounts for about 2 core-seconds of such a copy, so it is not the limit.
+
+## Test of the test
+
+With the correction from the binlog switched off, all three cases of `MySqlContinuityTest.copiesRangesAtExactPositionUnderWrites` fail.

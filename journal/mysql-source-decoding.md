@@ -33,3 +33,8 @@ Seen on MySQL 9.6:
 
 I expected the log to keep the rows that `ROLLBACK TO` undoes if the transaction also wrote a non-transactional table, and built a buffer that spilled to disk for all rows after a savepoint.
 With row format and GTIDs, MySQL 9.6 removed the undone rows in every case that I tried: MyISAM and MEMORY tables, temporary tables, and triggers. I deleted the buffer. A logged `ROLLBACK TO` after rows of a mapped table stops the source.
+
+## MySQL 8.0
+
+One run of the connector's tests on 8.0.33, without a vector column, passed 170 of 174. Two expect cascades, which it refused as it should, and one uses a tagged GTID, which that version lacks.
+The fourth inserts an emoji into a column of the server's default character set; the stream and the copy both had `?`.

@@ -69,9 +69,9 @@ final class MySqlConnection implements AutoCloseable {
     channel.authenticationComplete();
     input = new PacketInput(transport);
     socket.setSoTimeout(QUERY_TIMEOUT_MILLIS);
-    if (greeting.getServerVersion().matches("5\\..*|.*MariaDB.*")) {
+    if (greeting.getServerVersion().matches("5\\..*|8\\.0\\.(1?\\d|2[0-5])\\b.*|.*MariaDB.*")) {
       throw new IOException(
-          "the server has version %s, and a source needs MySQL 8.0 or later"
+          "the server has version %s, and a source needs MySQL 8.0.26 or later"
               .formatted(greeting.getServerVersion()));
     }
     executeSql(SESSION_SETTINGS);

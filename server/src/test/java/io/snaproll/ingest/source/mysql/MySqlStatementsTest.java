@@ -165,6 +165,18 @@ final class MySqlStatementsTest extends SharedServerTest {
   }
 
   @Test
+  void remembersHarmlessXaTransactionAcrossConnections() throws Exception {
+    server.executeSql(OTHER_TABLES);
+    Follower follower = followOrders("");
+    server.executeSql(
+        "XA START 'y'; INSERT INTO other (id) VALUES (1); XA END 'y'; XA PREPARE 'y'; DELETE FROM"
+            + " orders WHERE id = 1");
+    follower.catchUp();
+    server.executeSql("XA COMMIT 'y'; DELETE FROM orders WHERE id = 2");
+    assertThat(follower.assertStreamEqualsCopy()).containsExactly("3|30");
+  }
+
+  @Test
   void stopsIfGeneratedColumnMayBeRecomputed() throws Exception {
     server.executeSql(
         "CREATE TABLE t (id BIGINT PRIMARY KEY, price DECIMAL(9,2), cents BIGINT AS (price * 100)"
