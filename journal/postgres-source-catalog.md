@@ -29,6 +29,9 @@ The check therefore takes no lock. It repeats until its snapshot sees every tran
 
 Both give the table a new file. Only a rewrite of values also replaces the column's row in `pg_attribute`, even with `USING` to the same type. Both together stop the source; either alone does not.
 
+The first version had two faults here. It took a new file of any one partition for a rewrite, and so stopped at `VACUUM FULL` of one partition beside a column's `GRANT`; a rewriting `ALTER COLUMN` replaces them all.
+And it read only the parent's columns, but `SET EXPRESSION` can rewrite a generated column of a single partition. Each partition's digest now has the OIDs of those expressions.
+
 That leaves `SET UNLOGGED`, unlogged writes and `SET LOGGED`, which look exactly like `VACUUM FULL`. PostgreSQL refuses `SET UNLOGGED` for a table that a publication names, but not for its partitions.
 
 | option | verdict |

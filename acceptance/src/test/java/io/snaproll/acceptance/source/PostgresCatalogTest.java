@@ -153,6 +153,7 @@ final class PostgresCatalogTest {
         "ALTER TABLE @ ALTER extra TYPE text; ALTER TABLE @ RENAME extra TO other",
         "ALTER TABLE @ ALTER amount SET DEFAULT 5, ALTER amount SET NOT NULL; ANALYZE @",
         "VACUUM FULL @",
+        "ALTER TABLE @ ALTER amount SET DEFAULT 5; CLUSTER @_a USING NAME_a_pkey",
         "REINDEX TABLE CONCURRENTLY @",
         "ALTER TYPE @_status ADD VALUE 'sent' BEFORE 'paid'",
         "ALTER TABLE @_b REPLICA IDENTITY FULL",
@@ -172,7 +173,7 @@ final class PostgresCatalogTest {
   void continuesWithoutCopyAfterRoutineChange(String sql) {
     createSource("");
     String slotName = table.fetchSlotName();
-    table.executeSql(sql);
+    table.executeSql(sql.replace("NAME_", table.name + "_"));
     table.executeSql("UPDATE @ SET amount = amount + 1" + LAST_INSERT);
     table.waitUntilEqual();
     table.executeSql("UPDATE @ SET amount = amount + 1");

@@ -47,6 +47,12 @@ final class PostgresLargeTest {
     reader.pauseProcess();
     waitUntil("another node copies", () -> !reader.equals(findReader()) && findReader() != null);
     reader.resumeProcess();
+
+    // To the snapshot of that copy, the rewritten table looks empty.
+    String copySql =
+        "SELECT pid FROM pg_stat_activity WHERE query LIKE 'COPY%' AND application_name !~ '_1$'";
+    waitUntil("the second copy reads rows", () -> !database.executeSql(copySql).isEmpty());
+    database.executeSql("ALTER TABLE shop.orders ALTER refund_cents TYPE bigint USING 0");
     orders.waitForTotals(states.getLast());
 
     database.executeSql("UPDATE shop.orders SET amount_cents = amount_cents + 1");

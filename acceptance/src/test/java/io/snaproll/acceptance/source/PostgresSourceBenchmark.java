@@ -70,12 +70,12 @@ final class PostgresSourceBenchmark {
     orders
         .database()
         .executeSql(
-            "DO $$ BEGIN FOR first IN %d..%d BY %d LOOP %s; COMMIT; END LOOP; END $$"
+            "DO $$ BEGIN FOR low IN %d..%d BY %d LOOP %s; COMMIT; END LOOP; END $$"
                 .formatted(
                     ROW_COUNT + 1,
                     2 * ROW_COUNT,
                     ROWS_PER_TRANSACTION,
-                    PostgresOrders.formatInsert("first", "first + " + (ROWS_PER_TRANSACTION - 1))));
+                    PostgresOrders.formatInsert("low", "low + " + (ROWS_PER_TRANSACTION - 1))));
     String earlierTotals = orders.queryLakeTotals("").orElseThrow();
     String totals = orders.queryDatabaseTotals();
     orders.cluster().getProxy().setBlocked(false);

@@ -211,6 +211,25 @@ final class PostgresValuesTest {
   }
 
   @Test
+  void stopsWhenOnePartitionGetsAnotherExpression() {
+    table =
+        fixture.createTable(
+            """
+            CREATE TABLE @ (id bigint PRIMARY KEY, c bigint GENERATED ALWAYS AS (id) STORED)
+              PARTITION BY LIST (id);
+            CREATE TABLE @_a PARTITION OF @ DEFAULT; INSERT INTO @ VALUES (1)
+            """);
+    table.createSource(KEY + ", c BIGINT");
+    table.executeSql(
+        "ALTER TABLE @ ADD ignored bigint GENERATED ALWAYS AS (0) STORED; INSERT INTO @ VALUES"
+            + " (2)");
+    table.waitUntilEqual();
+    table.executeSql("ALTER TABLE @_a ALTER c SET EXPRESSION AS (-id); INSERT INTO @ VALUES (3)");
+    table.assertStops("partition @_a");
+    assertThat(table.readLakeRows()).containsExactly("1,1", "2,2");
+  }
+
+  @Test
   void ignoresRolledBackChanges() {
     table = fixture.createTable("CREATE TABLE @ (%s, c bigint)".formatted(KEY));
     table.createSource(KEY + ", c BIGINT");

@@ -58,7 +58,8 @@ record Catalog(
   /**
    * A relation that stores rows.
    *
-   * @param attachmentHash covers the versions of its links to the table, and its guard
+   * @param attachmentHash covers the versions of its links to the table, its guard, and the
+   *     expressions of mapped generated columns, which each partition can have of its own
    * @param isGuarded whether a publication lists it, so that it cannot be made unlogged
    */
   record Leaf(int oid, String quotedName, int fileNode, int attachmentHash, boolean isGuarded) {}

@@ -3,11 +3,13 @@ package io.snaproll.ingest.source.postgres;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSortedMap;
 import io.snaproll.ingest.source.SourceColumn;
 import io.snaproll.ingest.source.SourceStoppedException;
 import io.snaproll.ingest.source.TableMapping;
 import io.snaproll.ingest.source.postgres.Session.Row;
+import io.snaproll.schema.Column;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -44,11 +46,19 @@ final class CatalogReader {
             .map(row -> row.getId(0))
             .toList();
     serverVersion = session.getServerVersion();
-    catalogSql = formatCatalogSql(tableOids, publications) + RESOLVE_SQL;
+    catalogSql = formatCatalogSql(mappings, tableOids, publications) + RESOLVE_SQL;
   }
 
   /** Its results are tables, columns, enum labels, partitions, the publication and the snapshot. */
-  private static String formatCatalogSql(List<Integer> tableOids, Publications publications) {
+  private static String formatCatalogSql(
+      List<TableMapping> mappings, List<Integer> tableOids, Publications publications) {
+    List<String> columnNames = new ArrayList<>();
+    for (int i = 0; i < mappings.size(); i++) {
+      for (Column column : mappings.get(i).table().columns()) {
+        columnNames.add(
+            Integer.toUnsignedString(tableOids.get(i)) + "." + Ascii.toLowerCase(column.name()));
+      }
+    }
     return """
     SELECT c.oid, format('%%I.%%I', n.nspname, c.relname), c.relkind, k.oid
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
@@ -82,7 +92,11 @@ final class CatalogReader {
       SELECT root, inhrelid, links || ' ' || i.xmin, i.xmax
       FROM tree JOIN pg_inherits i ON inhparent = member AND NOT inhdetachpending)
     SELECT root, member, format('%%I.%%I', n.nspname, c.relname), c.relkind, c.relpersistence,
-      c.relfilenode, links, r.oid, writer, c.relam = (SELECT oid FROM pg_am WHERE amname = 'heap')
+      c.relfilenode, links, r.oid, writer, c.relam = (SELECT oid FROM pg_am WHERE amname = 'heap'),
+      (SELECT array_agg(d.oid ORDER BY adnum)
+        FROM pg_attrdef d JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+        WHERE adrelid = member AND member <> root AND attgenerated <> ''
+          AND root || '.' || lower(attname) = ANY ('{%4$s}'))
     FROM tree JOIN pg_class c ON c.oid = member JOIN pg_namespace n ON n.oid = c.relnamespace
       LEFT JOIN pg_publication_rel r ON r.prrelid = member
         AND r.prpubid = (SELECT oid FROM pg_publication WHERE pubname = '%3$s');
@@ -96,7 +110,8 @@ final class CatalogReader {
         .formatted(
             formatOidArray(tableOids.stream()),
             publications.getName(),
-            publications.getGuardName());
+            publications.getGuardName(),
+            String.join(",", columnNames));
   }
 
   static String formatOidArray(Stream<Integer> oids) {
@@ -187,7 +202,9 @@ final class CatalogReader {
                 .formatted(name));
       }
       int oid = member.getId(1);
-      long attachmentHash = TableDigest.hashValues(Stream.of(member.getText(6), member.getText(7)));
+      long attachmentHash =
+          TableDigest.hashValues(
+              Stream.of(member.getText(6), member.getText(7), member.getText(10)));
       boolean isGuarded = oid == table.getId(0) || member.getId(7) != 0;
       leaves.put(
           oid, new Catalog.Leaf(oid, name, member.getId(5), (int) attachmentHash, isGuarded));

@@ -126,15 +126,14 @@ final class ExportedSnapshot implements SourceSnapshot {
       position.advance(position.commit(), current, DroppedPartitionPolicy.KEEP);
       for (int i = 0; i < current.tables().size(); i++) {
         Catalog.Table table = current.tables().get(i);
-        if (position.tables().get(i).hasNewFiles(table)) {
-          throw TableDigest.createError(table, "it was truncated or rewritten");
-        }
-        if (!table.leaves().keySet().containsAll(catalog.tables().get(i).leaves().keySet())) {
-          throw TableDigest.createError(table, "a partition was dropped or detached");
+        TableDigest digest = position.tables().get(i);
+        if (digest.countUnchangedFiles(table) < digest.leaves().size()) {
+          throw TableDigest.createError(
+              table, "it or a partition was truncated, rewritten or dropped");
         }
       }
     } catch (SourceStoppedException e) {
-      throw new IOException("the catalog changed during the copy: " + e.getMessage(), e);
+      throw new IOException("the catalog changed during the copy", e);
     }
     return position.format();
   }

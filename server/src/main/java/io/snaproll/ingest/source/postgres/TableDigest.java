@@ -79,14 +79,20 @@ record TableDigest(
     return table.leaves().values().stream().filter(leaf -> !hasLeaf(leaf.oid())).toList();
   }
 
-  /** Returns whether a partition that both have was truncated or rewritten, for whatever reason. */
-  boolean hasNewFiles(Catalog.Table table) {
+  /** Returns how many of this digest's leaves {@code table} still has. */
+  long countRemainingLeaves(Catalog.Table table) {
+    return leaves.keySet().stream().filter(table.leaves()::containsKey).count();
+  }
+
+  /** Returns how many of those have not been truncated or rewritten, for whatever reason. */
+  long countUnchangedFiles(Catalog.Table table) {
     return table.leaves().values().stream()
-        .anyMatch(
+        .filter(
             leaf -> {
               Leaf known = leaves.get(leaf.oid());
-              return known != null && known.fileNode() != leaf.fileNode();
-            });
+              return known != null && known.fileNode() == leaf.fileNode();
+            })
+        .count();
   }
 
   /**
@@ -107,7 +113,9 @@ record TableDigest(
       if (departedLeaves.containsKey(leaf.oid())
           || (known != null && known.attachmentHash() != leaf.attachmentHash())) {
         throw createError(
-            table, "partition %s was detached and attached again".formatted(leaf.quotedName()));
+            table,
+            "partition %s was detached and attached again, or altered on its own"
+                .formatted(leaf.quotedName()));
       }
     }
     List<Integer> droppedOids = new ArrayList<>(leaves.keySet());
@@ -143,7 +151,10 @@ record TableDigest(
       throw createError(table, "a mapped column was dropped, renamed or given another type");
     }
     // VACUUM FULL and CLUSTER replace only the files, and SET DEFAULT only the definition.
-    if (digest.definitionHash != definitionHash && hasNewFiles(table)) {
+    // A rewriting ALTER COLUMN replaces that and the file of every partition.
+    if (digest.definitionHash != definitionHash
+        && countRemainingLeaves(table) > 0
+        && countUnchangedFiles(table) == 0) {
       throw createError(table, "it was rewritten, and a mapped column was altered");
     }
     if (digest.keyConstraintOid != keyConstraintOid) {

@@ -74,9 +74,7 @@ final class WalReceiver implements AutoCloseable {
       if (cause instanceof SourceStoppedException stop) {
         throw stop;
       }
-      throw new IOException(
-          "the replication connection ended" + (cause == null ? "" : ": " + cause.getMessage()),
-          cause);
+      throw new IOException("the replication connection ended", cause);
     }
     return ByteBuffer.wrap(drainedMessages.removeFirst());
   }
