@@ -50,6 +50,17 @@ Comparing its row count with the log's inserts misses an update while it was det
 So the partition is always read from an MVCC snapshot, and the log contributes only the transactions that the snapshot does not see. That needs no slot and blocks no writer.
 The stream holds back until a marker that was written after the snapshot. A new partition restarts the stream, so that this exists only on the path that opens one.
 
+## What an independent test found
+
+| difference without a stop | fix |
+| --- | --- |
+| The copy read by name, and a statement resolves names in the current catalog, not in its snapshot. Rotating a partition's name during a copy lost its rows. | Each task locks the relation, and compares the OID and the column numbers before and after. |
+| Under `keep`, a partition that moved to another mapped table went on feeding the first. | It stops the source. |
+| A type that was changed and changed back without a rewrite | The Relation message's types are compared. |
+| An enum label that was added, used, renamed and added again between two checks | A label that is newer than a transaction that used its name causes a copy. |
+| A name that moved to the next column and back, behind a dropped column | The message has no column numbers, so its indexes are checked. A column that was dropped before the slot's `catalog_xmin` no longer widens their range. |
+
 ## What remains
 
 A filled table that is attached and detached between two checks, without a change of its rows, leaves nothing in the catalog or the log. `PostgresCatalogTest` has it as an expected failure.
+The index check is still ambiguous while the slot's `catalog_xmin` has not passed a `DROP COLUMN`.

@@ -16,11 +16,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * DDL on a source's table. The statements of a case are one transaction, so the node sees only
  * their result, as it does when it was down meanwhile.
  */
+@Order(3)
 @Execution(ExecutionMode.CONCURRENT)
 final class PostgresCatalogTest {
   private static final String LAKE_COLUMNS =
@@ -115,9 +118,6 @@ final class PostgresCatalogTest {
             ALTER TABLE @_a REPLICA IDENTITY DEFAULT
             """,
             "REPLICA IDENTITY FULL"),
-        arguments(
-            "ALTER TABLE @ DROP CONSTRAINT NAME_pkey; ALTER TABLE @ ADD PRIMARY KEY (id)",
-            "primary key"),
         arguments(
             "ALTER TABLE @ RENAME TO NAME_old; CREATE TABLE @ (LIKE @_old INCLUDING ALL)",
             "replaced"),
@@ -224,6 +224,76 @@ final class PostgresCatalogTest {
     table.executeSql(ATTACH_FILLED_TABLE + "; ALTER TABLE @ DETACH PARTITION @_c" + LAST_INSERT);
     waitUntil("the last insert is in the lake", () -> table.readLakeRows().contains("150,1,null"));
     assertThat(table.readLakeRows()).as("rows of the partition").contains("200,10,null");
+  }
+
+  /** These statements cannot share a transaction, so an open DDL holds the node's check back. */
+  @Test
+  void copiesAgainWhenLabelWasRenamedAndItsNameReused() throws SQLException {
+    createSource("");
+    try (Connection connection = fixture.database.openConnection();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.execute(
+          "ALTER PUBLICATION %s SET (publish = 'insert')".formatted(table.fetchSlotName()));
+      table.executeSql("ALTER TYPE @_status ADD VALUE 'c'");
+      table.executeSql("INSERT INTO @ VALUES (1, 1, 'c')");
+      table.executeSql("ALTER TYPE @_status RENAME VALUE 'c' TO 'd'");
+      table.executeSql("ALTER TYPE @_status ADD VALUE 'c'");
+      connection.rollback();
+    }
+    table.waitUntilEqual();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "RENAME c TO old; ALTER TABLE @ RENAME x TO c|RENAME c TO x; ALTER TABLE @ RENAME old TO"
+            + " c|renamed",
+        "ALTER c TYPE oid|ALTER c TYPE integer|another type"
+      })
+  void stopsAfterColumnChangeThatWasUndone(String change, String undo, String expectedError) {
+    table =
+        fixture.createTable(
+            """
+            CREATE TABLE @ (id bigint PRIMARY KEY, dropped integer, c integer, x integer);
+            INSERT INTO @ VALUES (1, 0, -1, 7); ALTER TABLE @ DROP dropped
+            """);
+    table.createSource("id BIGINT NOT NULL PRIMARY KEY, c BIGINT");
+    // Other tests' transactions may have been older than the DROP when the slot was created.
+    String ageSql =
+        """
+        SELECT age(a.xmin) > age(catalog_xmin), pg_log_standby_snapshot()
+        FROM pg_attribute a, pg_replication_slots
+        WHERE attrelid = '@'::regclass AND attisdropped AND slot_name = '%s'
+        """
+            .formatted(table.fetchSlotName());
+    waitUntil("the slot has passed the DROP", () -> table.executeSql(ageSql).equals("t"));
+    table.executeSql(
+        "ALTER TABLE @ %s; UPDATE @ SET id = 2; ALTER TABLE @ %s".formatted(change, undo));
+    table.assertStops(expectedError);
+    assertThat(table.readLakeRows()).containsExactly("1,-1");
+  }
+
+  @Test
+  void stopsWhenKeptPartitionMovesToAnotherMappedTable() {
+    table =
+        fixture.createTable(
+            PARTITIONED_TABLE
+                + "; CREATE TABLE @_archive (LIKE @ INCLUDING ALL) PARTITION BY RANGE (id)");
+    String archiveName = table.name + "_archive";
+    table.declareSource(
+        SourceCluster.formatTable(table.name, LAKE_COLUMNS)
+            + SourceCluster.formatTable(archiveName, LAKE_COLUMNS)
+            + fixture.cluster.formatSource(table.name, table.name, archiveName)
+            + " WITH (dropped_partitions = 'keep')");
+    fixture.cluster.waitUntilStreaming(table.name);
+    table.executeSql(
+        """
+        ALTER TABLE @ DETACH PARTITION @_a;
+        ALTER TABLE @_archive ATTACH PARTITION @_a FOR VALUES FROM (0) TO (100)
+        """);
+    table.assertStops("@_a moved between two mapped tables");
   }
 
   @Test

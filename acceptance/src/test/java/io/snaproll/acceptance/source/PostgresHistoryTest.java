@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.snaproll.acceptance.source.PostgresFixture.Table;
 import java.io.IOException;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -184,10 +185,7 @@ final class PostgresHistoryTest {
 
   @Test
   void verifyGivesUpAtLongTransactionWhileTheSourceContinues() throws SQLException {
-    try (Connection connection = database.openConnection();
-        Statement statement = connection.createStatement()) {
-      connection.setAutoCommit(false);
-      statement.execute("SELECT pg_current_xact_id()");
+    try (Connection _ = beginTransaction("SELECT pg_current_xact_id()")) {
       assertThat(fixture.cluster.getCluster().runVerify("--source", table.name).getOutput())
           .contains("running transaction");
       insertRows(1, 1);
@@ -208,6 +206,64 @@ final class PostgresHistoryTest {
     database.stopServer(PRIMARY, "INT");
     database.restartServer(PRIMARY);
     assertThat(fixture.cluster.runResync(table.name).getOutput()).contains("wal_level = logical");
+  }
+
+  /**
+   * A new slot waits for two rounds of transactions. The DDL begins during the second, so it holds
+   * its lock when the snapshot exists, and commits before the copy reads.
+   */
+  @Test
+  void repeatsCopyWhenNameDenotesAnotherPartition() throws SQLException {
+    Table rotated =
+        fixture.createTable(
+            """
+            CREATE TABLE @ (id bigint PRIMARY KEY, status text) PARTITION BY LIST (id);
+            CREATE TABLE @_current PARTITION OF @ FOR VALUES IN (1); INSERT INTO @ VALUES (1)
+            """);
+    try (Connection first = beginTransaction("SELECT pg_current_xact_id()")) {
+      rotated.declareSource(COLUMNS, "");
+      waitUntilBlockedBy(first);
+      try (Connection second = beginTransaction("SELECT pg_current_xact_id()")) {
+        first.commit();
+        waitUntilBlockedBy(second);
+        try (Connection ddl =
+            beginTransaction(
+                rotated.expandNames(
+                    """
+                    ALTER TABLE @_current RENAME TO earlier;
+                    CREATE TABLE @_current PARTITION OF @ FOR VALUES IN (2)
+                    """))) {
+          second.commit();
+          waitUntilBlockedBy(ddl);
+          ddl.commit();
+        }
+      }
+    }
+    rotated.waitUntilEqual();
+  }
+
+  private Connection beginTransaction(String sql) throws SQLException {
+    Connection connection = database.openConnection();
+    connection.setAutoCommit(false);
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+    return connection;
+  }
+
+  private void waitUntilBlockedBy(Connection connection) throws SQLException {
+    String sql =
+        "SELECT pid FROM pg_stat_activity WHERE %d = ANY (pg_blocking_pids(pid))"
+            .formatted(fetchProcessId(connection));
+    waitUntil("the node waits for a transaction", () -> !database.executeSql(sql).isEmpty());
+  }
+
+  private static int fetchProcessId(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery("SELECT pg_backend_pid()")) {
+      result.next();
+      return result.getInt(1);
+    }
   }
 
   private void insertRows(int firstId, int commitCount) {

@@ -173,6 +173,22 @@ final class PostgresValuesTest {
   }
 
   @Test
+  void followsKeyThatIsStoredOutOfLineAndWidened() {
+    table =
+        fixture.createTable(
+            """
+            CREATE TABLE @ (id varchar(2400) PRIMARY KEY, c bigint);
+            INSERT INTO @ VALUES (left(%s, 2400), 1)
+            """
+                .formatted(LARGE_TEXT));
+    table.createSource("id VARCHAR NOT NULL PRIMARY KEY, c BIGINT");
+    for (String sql : List.of("", "ALTER TABLE @ ALTER id TYPE varchar(2500);")) {
+      table.executeSql(sql + "UPDATE @ SET c = c + 1");
+      table.waitUntilEqual();
+    }
+  }
+
+  @Test
   void followsDeferrableKeys() {
     table =
         fixture.createTable(

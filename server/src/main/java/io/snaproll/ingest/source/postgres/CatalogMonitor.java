@@ -1,14 +1,17 @@
 package io.snaproll.ingest.source.postgres;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.snaproll.ingest.source.CopyRequiredException;
 import io.snaproll.ingest.source.SourceStoppedException;
 import io.snaproll.ingest.source.postgres.RelationDecoder.UsedLabel;
 import io.snaproll.schema.DroppedPartitionPolicy;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -27,7 +30,11 @@ final class CatalogMonitor {
   private final DroppedPartitionPolicy policy;
   private final Set<Integer> invisibleIds = new HashSet<>();
   private final Set<Integer> finishedWriterIds = new HashSet<>();
-  private final Set<UsedLabel> usedLabels = new HashSet<>();
+
+  /** The labels that the log had since the last check, each with the first transaction's id. */
+  private final Map<UsedLabel, Integer> usedLabels = new HashMap<>();
+
+  private int lastTransactionId;
   private Catalog catalog;
   private Position position;
 
@@ -45,14 +52,15 @@ final class CatalogMonitor {
   }
 
   void addTransaction(int transactionId) {
+    lastTransactionId = transactionId;
     if (!catalog.visibility().isVisible(transactionId)) {
       invisibleIds.add(transactionId);
     }
   }
 
-  /** Returns the set in which decoders record labels until the next check. */
-  Set<UsedLabel> getUsedLabels() {
-    return usedLabels;
+  /** Records a value of the last added transaction. */
+  void addLabel(UsedLabel label) {
+    usedLabels.putIfAbsent(label, lastTransactionId);
   }
 
   /** Returns the table to which a relation of the log belongs or belonged. */
@@ -74,19 +82,29 @@ final class CatalogMonitor {
     if (!newLeaves.isEmpty()) {
       throw PartitionCopy.createRestart(newLeaves.getFirst());
     }
+    checkLabels(current);
+    catalog = current;
+    position = newPosition;
+    return position;
+  }
+
+  /** The digest misses a label that was both added and renamed since the last check. */
+  private void checkLabels(Catalog current) {
     for (Catalog.Table table : current.tables()) {
-      table
-          .labels()
-          .forEach(label -> usedLabels.remove(new UsedLabel(label.typeOid(), label.text())));
+      for (Catalog.Label label : table.labels()) {
+        Integer userId = usedLabels.remove(new UsedLabel(label.typeOid(), label.text()));
+        if (userId != null && current.visibility().isNewer(label.version(), userId)) {
+          throw new CopyRequiredException(
+              "the enum label '%s' is newer than a transaction that used its name"
+                  .formatted(label.text()));
+        }
+      }
     }
     if (!usedLabels.isEmpty()) {
       throw new SourceStoppedException(
           "the enum label '%s' was renamed, which the log does not show"
-              .formatted(usedLabels.iterator().next().text()));
+              .formatted(usedLabels.keySet().iterator().next().text()));
     }
-    catalog = current;
-    position = newPosition;
-    return position;
   }
 
   private Catalog readSettledCatalog() throws IOException, SQLException {

@@ -107,8 +107,9 @@ final class ExportedSnapshot implements SourceSnapshot {
           long pageCount =
               session
                   .queryRow(
-                      "SELECT pg_relation_size(?::regclass) / current_setting('block_size')::int",
-                      leaf.quotedName())
+                      "SELECT coalesce(pg_relation_size(?::oid), 0) /"
+                          + " current_setting('block_size')::int",
+                      Integer.toUnsignedString(leaf.oid()))
                   .getLong(0);
           for (long page = 0; page < pageCount; page += PAGES_PER_TASK) {
             tasks.add(new PageRange(table, leaf, page));

@@ -240,9 +240,9 @@ final class LogicalStream implements ChangeStream {
       if (message == null) {
         throw new IOException("no Relation message for OID " + Integer.toUnsignedString(oid));
       }
-      decoder =
-          new RelationDecoder(monitor.findTable(oid), message.duplicate(), monitor.getUsedLabels());
-      decoder.checkColumnOrder(session, oid);
+      decoder = new RelationDecoder(monitor.findTable(oid), message.duplicate(), monitor::addLabel);
+      decoder.checkColumnOrder(session, oid, slotName);
+      decoder.checkColumnTypes(session);
       decoders.put(oid, decoder);
     }
     return decoder;

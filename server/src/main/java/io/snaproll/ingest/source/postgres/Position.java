@@ -65,6 +65,13 @@ record Position(Position.Commit commit, long publicationHash, List<TableDigest> 
               .get(i)
               .advance(catalog.tables().get(i), policy, catalog.insertLsn(), newCommit.lsn()));
     }
+    for (Catalog.Leaf leaf : listNewLeaves(catalog)) {
+      if (findTableIndex(leaf.oid()) >= 0) {
+        throw new SourceStoppedException(
+            "partition %s moved between two mapped tables, and the log does not show when"
+                .formatted(leaf.quotedName()));
+      }
+    }
     if (catalog.publicationHash() != publicationHash) {
       throw new SourceStoppedException(
           "the source's publication was altered or dropped, so the log may not show all changes");

@@ -1,11 +1,13 @@
 package io.snaproll.ingest.source.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.snaproll.ingest.source.ChangeSink;
 import io.snaproll.ingest.source.SourceRow;
 import io.snaproll.ingest.source.SourceStoppedException;
 import io.snaproll.ingest.source.postgres.Session.Row;
+import io.snaproll.schema.RowText;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
@@ -15,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +25,28 @@ import org.jspecify.annotations.Nullable;
  * the replica identity as they were at those changes, whatever the catalog says by now.
  */
 final class RelationDecoder {
-  /** For each column, the range of its index in any Relation message that has it. */
+  /**
+   * For each column, the range of its index in a Relation message of the slot. The message may have
+   * generated columns, and columns that were dropped since the slot's oldest transaction.
+   */
   private static final String COLUMN_INDEX_SQL =
       """
-      SELECT attname, attnum - 1, count(*) FILTER (WHERE NOT attisdropped AND attgenerated = '')
-        OVER (ORDER BY attnum ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
-      FROM pg_attribute WHERE attrelid = ?::oid AND attnum > 0
+      SELECT attname,
+        count(*) FILTER (WHERE NOT attisdropped OR age(a.xmin) BETWEEN 0 AND age(catalog_xmin))
+          OVER earlier,
+        count(*) FILTER (WHERE NOT attisdropped AND attgenerated = '') OVER earlier
+      FROM pg_attribute a, pg_replication_slots
+      WHERE attrelid = ?::oid AND attnum > 0 AND slot_name = ?
+      WINDOW earlier AS (ORDER BY attnum ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
+      """;
+
+  /** Has a row if the first type is the second, or a domain over it. VARCHAR counts as TEXT. */
+  private static final String BASE_TYPE_SQL =
+      """
+      WITH RECURSIVE base (type) AS (
+        SELECT ?::oid UNION ALL SELECT typbasetype FROM base JOIN pg_type t ON t.oid = type)
+      SELECT FROM base
+      WHERE CASE type WHEN 'varchar'::regtype THEN 'text'::regtype::oid ELSE type END = ?::oid
       """;
 
   /** A text that the log had for a value of an enum. */
@@ -35,7 +54,8 @@ final class RelationDecoder {
 
   private final Catalog.Table table;
   private final String name;
-  private final Set<UsedLabel> usedLabels;
+  private final Consumer<UsedLabel> labelConsumer;
+  private final Map<Catalog.Column, Integer> typeOids = new HashMap<>();
 
   /** By the index in a tuple; null if the lake lacks the column. */
   private final List<Catalog.@Nullable Column> columns = new ArrayList<>();
@@ -45,13 +65,13 @@ final class RelationDecoder {
   private final SourceRow newRow;
 
   /**
-   * Creates a decoder that adds the labels that it meets to {@code usedLabels}.
+   * Creates a decoder that passes the labels that it meets to {@code labelConsumer}.
    *
    * @param message a Relation message, after its OID
    */
-  RelationDecoder(Catalog.Table table, ByteBuffer message, Set<UsedLabel> usedLabels) {
+  RelationDecoder(Catalog.Table table, ByteBuffer message, Consumer<UsedLabel> labelConsumer) {
     this.table = table;
-    this.usedLabels = usedLabels;
+    this.labelConsumer = labelConsumer;
     oldRow = new SourceRow(table.mapping());
     newRow = new SourceRow(table.mapping());
     name = readString(message) + "." + readString(message);
@@ -62,7 +82,11 @@ final class RelationDecoder {
     for (int count = message.getShort(); count > 0; count--) {
       boolean isInIdentity = message.get() != 0;
       Catalog.Column column = missingColumns.remove(readString(message));
-      message.position(message.position() + 2 * Integer.BYTES);
+      int typeOid = message.getInt();
+      message.position(message.position() + Integer.BYTES);
+      if (column != null) {
+        typeOids.put(column, typeOid);
+      }
       columns.add(column);
       isIdentityKey &= isInIdentity == (column != null && column.isKey());
     }
@@ -83,9 +107,10 @@ final class RelationDecoder {
   }
 
   /** Throws if the message used a mapped name for another column than the one that has it now. */
-  void checkColumnOrder(Session session, int relationOid) throws SQLException {
+  void checkColumnOrder(Session session, int relationOid, String slotName) throws SQLException {
     Set<String> movedNames = new HashSet<>();
-    for (Row row : session.queryRows(COLUMN_INDEX_SQL, Integer.toUnsignedString(relationOid))) {
+    for (Row row :
+        session.queryRows(COLUMN_INDEX_SQL, Integer.toUnsignedString(relationOid), slotName)) {
       for (int index = 0; index < columns.size(); index++) {
         Catalog.Column column = columns.get(index);
         if (column != null
@@ -98,6 +123,23 @@ final class RelationDecoder {
     if (!movedNames.isEmpty()) {
       throw TableDigest.createError(
           table, "columns %s were dropped or renamed".formatted(movedNames));
+    }
+  }
+
+  /** Throws if a mapped column had another type, which needs no rewrite in some cases. */
+  void checkColumnTypes(Session session) throws SQLException {
+    for (Map.Entry<Catalog.Column, Integer> entry : typeOids.entrySet()) {
+      Catalog.Column column = entry.getKey();
+      if (entry.getValue() != column.typeOid()
+          && session
+              .queryRows(
+                  BASE_TYPE_SQL,
+                  Integer.toUnsignedString(entry.getValue()),
+                  Integer.toUnsignedString(column.typeOid()))
+              .isEmpty()) {
+        throw TableDigest.createError(
+            table, "column %s was given another type".formatted(column.name()));
+      }
     }
   }
 
@@ -130,7 +172,18 @@ final class RelationDecoder {
     } else {
       message.get();
       readTuple(message, newRow, false);
+      fillOmittedKey();
       sink.updateRow(oldRow, newRow);
+    }
+  }
+
+  /** The log has an unchanged key that is stored out of line only in the old row. */
+  private void fillOmittedKey() {
+    for (Catalog.Column column : table.columns()) {
+      if (column.isKey() && newRow.isOmitted(column.index())) {
+        String text = RowText.formatValue(oldRow.getValues(), column.index(), 0);
+        newRow.setText(column.index(), requireNonNull(text));
+      }
     }
   }
 
@@ -153,7 +206,7 @@ final class RelationDecoder {
         row.setText(column.index(), message.array(), offset, length);
         if (column.isEnum()) {
           String text = new String(message.array(), offset, length, UTF_8);
-          usedLabels.add(new UsedLabel(column.typeOid(), text));
+          labelConsumer.accept(new UsedLabel(column.typeOid(), text));
         }
       } else if (valueType == 'n' && !hasOnlyKey) {
         row.setNull(column.index());

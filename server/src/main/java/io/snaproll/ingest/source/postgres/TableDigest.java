@@ -158,7 +158,9 @@ record TableDigest(
       throw createError(table, "it was rewritten, and a mapped column was altered");
     }
     if (digest.keyConstraintOid != keyConstraintOid) {
-      throw createError(table, "its primary key was dropped and added again");
+      // Widening a key column does this too.
+      throw new CopyRequiredException(
+          "the primary key of %s was dropped and added again".formatted(table.mapping()));
     }
     if (hashLabels(table, labelCount) != labelHash) {
       throw createError(table, "an enum label of a mapped column was renamed");
