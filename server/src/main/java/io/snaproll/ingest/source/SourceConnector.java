@@ -15,9 +15,9 @@ import java.sql.SQLException;
  * <p>A {@link SourceStoppedException} stops the source, and a {@link CopyRequiredException} starts
  * a new generation. After any other exception the work is repeated from the committed position.
  *
- * <p>One thread calls the methods, and none may block forever on a silent server. A paused process
- * may still run a connector after another has taken over. The lake refuses its rows, so it only has
- * to do no harm to a later generation.
+ * <p>One thread at a time calls the methods, and none may block forever on a silent server. A
+ * paused process may still run a connector after another has taken over. The lake refuses its rows,
+ * so it only has to do no harm to a later generation.
  */
 public interface SourceConnector extends AutoCloseable {
   int MAX_POSITION_LENGTH = 16_384;

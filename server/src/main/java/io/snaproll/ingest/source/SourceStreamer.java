@@ -7,8 +7,12 @@ import io.snaproll.lake.SourceVerification;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +31,9 @@ final class SourceStreamer implements AutoCloseable {
 
   /** After this silence, a database is taken to have lost the transactions of a gap. */
   private static final long REPLAY_TIMEOUT_MILLIS = 60_000;
+
+  /** The stream must not pass a verification's snapshot, so it waits while that is opened. */
+  private static final long SNAPSHOT_TIMEOUT_SECONDS = 10;
 
   private record Commit(String position, Future<Long> snapshotId) {}
 
@@ -168,9 +175,21 @@ final class SourceStreamer implements AutoCloseable {
   private void startVerification(long requestSnapshotId) throws IOException, SQLException {
     SourceSnapshot snapshot;
     try {
-      snapshot = connector.openTemporarySnapshot();
-    } catch (IOException | SQLException | SourceStoppedException e) {
-      reportFailure(requestSnapshotId, e);
+      snapshot =
+          task.startThread(connector::openTemporarySnapshot)
+              .get(SNAPSHOT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException _) {
+      throw new CancellationException();
+    } catch (TimeoutException _) {
+      // Only closing the connector ends the call.
+      IOException timeout =
+          new IOException(
+              "the database opened no snapshot in %d s; verify when it has no long transaction"
+                  .formatted(SNAPSHOT_TIMEOUT_SECONDS));
+      reportFailure(requestSnapshotId, timeout);
+      throw timeout;
+    } catch (ExecutionException e) {
+      reportFailure(requestSnapshotId, Objects.requireNonNullElse(e.getCause(), e));
       return;
     }
     while (stream.readTransactionOf(snapshot, changes)) {
@@ -199,7 +218,7 @@ final class SourceStreamer implements AutoCloseable {
     }
   }
 
-  private void reportFailure(long requestSnapshotId, Exception failure) {
+  private void reportFailure(long requestSnapshotId, Throwable failure) {
     String error = task.settings().connection().describeFailure(failure);
     task.applyStep(
         new SourceStep.ReportVerification(

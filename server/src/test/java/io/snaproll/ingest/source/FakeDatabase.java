@@ -41,6 +41,7 @@ final class FakeDatabase {
   private final List<Map<RowKey, Row>> states = new ArrayList<>(List.of(Map.of()));
   final Set<Long> slotGenerations = ConcurrentHashMap.newKeySet();
   volatile Fault fault = () -> {};
+  volatile Fault temporarySnapshotFault = () -> {};
   private int acknowledgedCount;
 
   synchronized Map<RowKey, Row> getRows() {
@@ -97,11 +98,12 @@ final class FakeDatabase {
       if (!slotGenerations.add(generation)) {
         throw new SourceStoppedException("generation " + generation + " was granted twice");
       }
-      return openTemporarySnapshot();
+      return new Snapshot(this, countTransactions());
     }
 
     @Override
-    public SourceSnapshot openTemporarySnapshot() {
+    public SourceSnapshot openTemporarySnapshot() throws IOException {
+      temporarySnapshotFault.inject();
       return new Snapshot(this, countTransactions());
     }
 

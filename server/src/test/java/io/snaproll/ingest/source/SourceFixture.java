@@ -14,6 +14,7 @@ import io.snaproll.common.RequestException;
 import io.snaproll.ingest.source.FakeDatabase.Row;
 import io.snaproll.ingest.source.FakeDatabase.RowKey;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Outcome;
 import io.snaproll.lake.SourceState;
@@ -134,8 +135,12 @@ final class SourceFixture implements AutoCloseable {
     return lake.listStatuses().getFirst();
   }
 
+  /** Waits for an entry that is being applied, whose sources are published before its snapshot. */
   long getLatestId() {
-    return lake.getState().getLatest().id();
+    LakeState state = lake.getState();
+    synchronized (state) {
+      return state.getLatest().id();
+    }
   }
 
   Outcome proposeStep(SourceStep step) {

@@ -3,6 +3,7 @@ package io.snaproll.ingest.source;
 import static io.snaproll.cluster.LocalCluster.waitUntil;
 import static io.snaproll.ingest.source.SourceFixture.SOURCE_DDL;
 import static io.snaproll.ingest.source.SourceFixture.TIMEOUT;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -115,6 +116,21 @@ final class SourceTest {
       fixture.proposeStep(new SourceStep.RequestResync(AbsentRows.DEFAULT));
       fixture.waitUntilEqual();
       assertThat(countEvents(fixture)).isEqualTo(eventCount + 3);
+    }
+  }
+
+  @Test
+  void sourceContinuesIfTheSnapshotOfAVerificationDoesNotOpen() throws Exception {
+    try (var fixture = startStreaming(SOURCE_DDL)) {
+      fixture.database.temporarySnapshotFault =
+          () -> new CompletableFuture<>().orTimeout(30, SECONDS).join();
+      fixture.proposeStep(new SourceStep.RequestVerification());
+      waitUntil(() -> getVerification(fixture).result() != null, TIMEOUT);
+
+      assertThat(Objects.requireNonNull(getVerification(fixture).result()).error())
+          .contains("opened no snapshot in 10 s");
+      fixture.database.putRows(createRows(0, 1, 5));
+      fixture.waitUntilEqual();
     }
   }
 
