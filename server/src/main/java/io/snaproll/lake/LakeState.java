@@ -423,6 +423,10 @@ public final class LakeState {
 
   private Outcome changeSchema(Command.ChangeSchema change, LogEntry entry) {
     int version = schemaChanges.getHistory().changes().size();
+    Outcome.Refused refusal = sourceRules.findDropRefusal(change.sources());
+    if (refusal != null && change.baseVersion() == version) {
+      return refusal;
+    }
     Outcome outcome =
         schemaChanges.change(change, entry.snapshotId(), rules.maxSchemaChangeCount());
     if (schemaChanges.getHistory().changes().size() > version) {

@@ -52,13 +52,37 @@ final class SourceRules {
     sources = copySources();
   }
 
+  /**
+   * Refuses to drop a source that has written a part of a transaction or resync, which the drop
+   * would reveal, unless other sources take over its tables.
+   */
+  Outcome.@Nullable Refused findDropRefusal(SourceTables.@Nullable Change change) {
+    List<Integer> followedIds =
+        change == null
+            ? List.of()
+            : change.sources().stream().flatMap(tables -> tables.tableIds().stream()).toList();
+    for (SourceState state : statesById.values()) {
+      if (state.phase() != Phase.DROPPING
+          && state.progress().position() != null
+          && !followedIds.containsAll(state.tables().tableIds())
+          && gaps.stream().anyMatch(gap -> isOpen(gap, state.tables()) && gap.firstViewId() == 0)) {
+        return new Outcome.Refused(
+            ErrorCode.CONFLICT,
+            "source %s has written only a part of a transaction or copy; drop it once its views answer, or create another source for its tables in the same change"
+                .formatted(state.tables().name()));
+      }
+    }
+    return null;
+  }
+
   /** {@code change} is null if the new schema has no source. */
   void changeSchema(SourceTables.@Nullable Change change, LogEntry entry) {
     List<SourceTables> declared = change == null ? List.of() : change.sources();
     for (SourceState state : List.copyOf(statesById.values())) {
       if (state.phase() != Phase.DROPPING
           && declared.stream().noneMatch(tables -> tables.sourceId().equals(state.sourceId()))) {
-        putState(state.changePhase(Phase.DROPPING));
+        Health health = state.health().update(null, 0, entry.logTimeMillis());
+        putState(state.changePhase(Phase.DROPPING).withHealth(health));
         closeGaps(state.tables(), entry.snapshotId());
       }
     }

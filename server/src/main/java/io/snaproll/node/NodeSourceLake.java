@@ -36,6 +36,10 @@ public final class NodeSourceLake implements SourceLake {
             this, cluster.lake().config().lakeId(), ServeService.getVisibleSnapshotId(cluster));
   }
 
+  public List<SourceStatus> listFailedDrops() {
+    return SourceStatus.listFailedDrops(this, cluster.lake().config().lakeId());
+  }
+
   @Override
   public Member getSelf() {
     return cluster.self();

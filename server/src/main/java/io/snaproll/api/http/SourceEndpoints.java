@@ -12,6 +12,7 @@ import io.snaproll.lake.SourceState.AbsentRows;
 import io.snaproll.lake.SourceStep;
 import io.snaproll.node.NodeSourceLake;
 import io.snaproll.schema.ValueText;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +25,9 @@ record SourceEndpoints(NodeSourceLake lake, Proposer proposer) {
   record SourcesBody(List<SourceStatus> sources) {}
 
   ApiResponse listSources() {
-    return ApiResponse.ofJson(HttpResponseStatus.OK, new SourcesBody(lake.listStatuses()));
+    List<SourceStatus> sources = new ArrayList<>(lake.listStatuses());
+    sources.addAll(lake.listFailedDrops());
+    return ApiResponse.ofJson(HttpResponseStatus.OK, new SourcesBody(sources));
   }
 
   CompletableFuture<ApiResponse> requestResync(ApiRequest request, String name) {

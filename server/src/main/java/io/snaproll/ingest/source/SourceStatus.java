@@ -36,6 +36,16 @@ public record SourceStatus(
         .toList();
   }
 
+  /** Returns the dropped sources whose resources no node could remove, named by their ids. */
+  public static List<SourceStatus> listFailedDrops(SourceLake lake, String lakeId) {
+    return lake.getState().getSources().states().stream()
+        .filter(state -> state.phase() == SourceState.Phase.DROPPING)
+        .filter(state -> state.claim().generation() > 0)
+        .map(state -> describeSource(lake, lakeId, state, 0))
+        .filter(status -> status.error() != null)
+        .toList();
+  }
+
   private static SourceStatus describeSource(
       SourceLake lake, String lakeId, SourceState state, long visibleSnapshotId) {
     SourceState.Health health = state.health();
@@ -62,9 +72,13 @@ public record SourceStatus(
             && error == null
             && (health.readRowCount() == 0 || isVerifying)
             && ageMillis <= MAX_SILENCE_MILLIS;
+    boolean isDropped = state.phase() == SourceState.Phase.DROPPING;
+    if (isDropped && error != null) {
+      error = "the source was dropped, but its database may still retain log for it: " + error;
+    }
     return new SourceStatus(
-        state.tables().name(),
-        state.hasStopped() ? "stopped" : isStreaming ? "streaming" : "copying",
+        isDropped ? state.sourceId() : state.tables().name(),
+        state.hasStopped() || isDropped ? "stopped" : isStreaming ? "streaming" : "copying",
         error,
         health.lagMillis() + (isCurrent ? 0 : ageMillis),
         health.retainedLogBytes(),

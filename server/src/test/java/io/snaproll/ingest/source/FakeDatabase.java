@@ -42,6 +42,7 @@ final class FakeDatabase {
   final Set<Long> slotGenerations = ConcurrentHashMap.newKeySet();
   volatile Fault fault = () -> {};
   volatile Fault temporarySnapshotFault = () -> {};
+  volatile Fault cleanupFault = () -> {};
   private int acknowledgedCount;
 
   synchronized Map<RowKey, Row> getRows() {
@@ -117,7 +118,8 @@ final class FakeDatabase {
     }
 
     @Override
-    public void dropResources(long generation) {
+    public void dropResources(long generation) throws IOException {
+      cleanupFault.inject();
       slotGenerations.removeIf(other -> other < generation);
     }
 

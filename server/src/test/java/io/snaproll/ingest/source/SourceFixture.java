@@ -148,9 +148,13 @@ final class SourceFixture implements AutoCloseable {
   }
 
   void changeSchema(String ddl) {
+    assertThat(proposeChange(ddl)).isInstanceOf(Outcome.Applied.class);
+  }
+
+  Outcome proposeChange(String ddl) {
     var base = lake.getSchemas().getLatest();
     Command change = Command.ChangeSchema.create(base, SchemaDefinition.capture(base, ddl), 1);
-    assertThat(lake.propose(change).join()).isInstanceOf(Outcome.Applied.class);
+    return lake.propose(change).join();
   }
 
   /** Waits until the views have the database's last transaction, and compares their rows. */

@@ -51,7 +51,15 @@ final class SourceTest {
       fixture.waitUntilEqual();
       assertThat(fixture.getState().progress().version()).isGreaterThan(900);
 
+      fixture.database.cleanupFault =
+          () -> {
+            throw new IOException("the connection was refused");
+          };
       fixture.changeSchema("DROP SOURCE shop");
+      NodeSourceLake lake = new NodeSourceLake(fixture.node);
+      waitUntil(() -> !lake.listFailedDrops().isEmpty(), TIMEOUT);
+      assertThat(lake.listFailedDrops().getFirst().error()).contains("was dropped", "was refused");
+      fixture.database.cleanupFault = () -> {};
       waitUntil(() -> fixture.node.getCluster().state().getSources().states().isEmpty(), TIMEOUT);
       assertThat(fixture.database.slotGenerations).isEmpty();
       long laterId = fixture.testNode.commitLines(line.formatted(99, 5_000));
@@ -87,6 +95,7 @@ final class SourceTest {
       fixture.database.putRows(createRows(0, 1, 3));
       assertThat(fixture.readRows(fixture.getLatestId())).isEmpty();
 
+      assertThat(fixture.proposeChange("DROP SOURCE shop").toString()).contains("only a part");
       waitUntil(() -> commitCount.get() > 3, TIMEOUT);
       fixture.commitFault = commit -> commit.get();
       fixture.startOwner();
