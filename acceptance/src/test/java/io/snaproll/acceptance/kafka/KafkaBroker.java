@@ -3,6 +3,7 @@ package io.snaproll.acceptance.kafka;
 import io.snaproll.acceptance.harness.Directories;
 import io.snaproll.acceptance.harness.Launcher;
 import io.snaproll.acceptance.harness.PortRange;
+import io.snaproll.acceptance.harness.Waiting;
 import java.io.IOException;
 import java.io.Writer;
 import java.lang.ProcessBuilder.Redirect;
@@ -18,12 +19,15 @@ import java.util.Properties;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +139,19 @@ final class KafkaBroker implements AutoCloseable {
             .start();
   }
 
+  /** Restarts the broker so that it checks the ACLs of each resource that has any. */
+  void enableAuthorizer() throws IOException {
+    terminateProcess();
+    Files.writeString(
+        configFile,
+        """
+        authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+        allow.everyone.if.no.acl.found=true
+        """,
+        StandardOpenOption.APPEND);
+    startProcess();
+  }
+
   ProduceProxy startProxy() throws IOException {
     return new ProduceProxy(ports.getHttpPort(3), ports.getHttpPort(2));
   }
@@ -157,6 +174,18 @@ final class KafkaBroker implements AutoCloseable {
         admin
             .createTopics(List.of(new NewTopic(name, partitionCount, (short) 1).configs(config)))
             .all());
+  }
+
+  /** Returns once the broker reports the new value. */
+  void setTopicConfig(String name, ConfigEntry entry) {
+    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
+    AlterConfigOp operation = new AlterConfigOp(entry, AlterConfigOp.OpType.SET);
+    await(admin.incrementalAlterConfigs(Map.of(topic, List.of(operation))).all());
+    Waiting.waitUntil(
+        "the broker has " + entry,
+        () ->
+            await(admin.describeConfigs(List.of(topic)).all()).values().stream()
+                .allMatch(config -> config.get(entry.name()).value().equals(entry.value())));
   }
 
   Properties createProperties(Map<String, String> overrides) {

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -23,6 +24,13 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -156,6 +164,36 @@ class KafkaFaultTest {
     }
   }
 
+  /** The topic counts as compacted, and each transaction's marker is a recent gap. */
+  @Test
+  void readsADebeziumTopicWithoutDescribeConfigs() throws IOException {
+    broker.enableAuthorizer();
+    try (KafkaProducer<String, String> producer =
+        broker.createProducer(Map.of("transactional.id", "connector", "max.block.ms", "180000"))) {
+      producer.initTransactions();
+      for (int id : List.of(1, 2)) {
+        producer.beginTransaction();
+        KafkaBroker.await(
+            producer.send(new ProducerRecord<>("rows", formatKey(id), formatChange(id, ""))));
+        producer.commitTransaction();
+      }
+    }
+    AclBinding binding =
+        new AclBinding(
+            new ResourcePattern(ResourceType.TOPIC, "rows", PatternType.LITERAL),
+            new AccessControlEntry("User:test", "*", AclOperation.READ, AclPermissionType.ALLOW));
+    KafkaBroker.await(broker.getAdmin().createAcls(Set.of(binding)).all());
+    waitUntil(
+        "the broker has " + binding,
+        () ->
+            KafkaBroker.await(broker.getAdmin().describeAcls(binding.toFilter()).values())
+                .contains(binding));
+    try (Cluster cluster = createDebeziumBuilder("rows").startCluster()) {
+      waitForKinds(cluster, "[[1,2]]");
+      assertThat(readMetric(cluster.getClient(0), "snaproll_kafka_failures_total")).isZero();
+    }
+  }
+
   @Test
   void addedPartitionStopsUntilASkipContinuesAboveTheOldOffsets() throws IOException {
     broker.createTopic("changes", 1, Map.of());
@@ -246,7 +284,7 @@ class KafkaFaultTest {
   }
 
   @Test
-  void expiredTombstoneStopsThePartition() throws IOException {
+  void expiredTombstoneStopsThePartitionEvenAfterCompactionIsDisabled() throws IOException {
     broker.createTopic(
         "changes",
         1,
@@ -270,6 +308,11 @@ class KafkaFaultTest {
           });
       cluster.startAllNodes();
       waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 1);
+      assertThat(cluster.getNode(0).terminateProcess()).isZero();
+      broker.setTopicConfig("changes", new ConfigEntry("cleanup.policy", "delete"));
+      cluster.startAllNodes();
+      waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 1);
+      waitForMetric(cluster, "snaproll_events_total", 2);
       String skip = formatJson("{'table':'t','topic':'changes','partition':0,'offset':2}");
       cluster.getClient(0).sendWithRetries("POST", "/v1/kafka/skips", skip).requireStatus(204);
       waitForKinds(cluster, "[[1,3]]");

@@ -204,7 +204,7 @@ final class Partitions {
     TombstoneRetention tombstoneRetention =
         new TombstoneRetention(
             () -> topics.findDeleteRetention(partition.topic()),
-            () -> fetchEndOffset(partition),
+            () -> topics.requestEndOffset(partition),
             cluster.environment()::currentTimeMillis);
     readers.put(
         partition,

@@ -3,6 +3,7 @@ package io.snaproll.ingest.kafka;
 import io.snaproll.ingest.kafka.Topics.DeleteRetention;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,16 +18,17 @@ final class TombstoneRetention {
   private static final long MAX_PROBE_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();
   private static final int PROBES_PER_RETENTION = 10;
 
-  private record Probe(long timeMillis, long endOffset) {}
+  /** No thread waits for it, because a partition without a leader would hold up all others. */
+  private record Probe(long timeMillis, CompletableFuture<Long> endOffset) {}
 
   private final Supplier<Optional<DeleteRetention>> retention;
-  private final LongSupplier endOffset;
+  private final Supplier<CompletableFuture<Long>> endOffset;
   private final LongSupplier currentTimeMillis;
   private @Nullable Probe probe;
 
   TombstoneRetention(
       Supplier<Optional<DeleteRetention>> retention,
-      LongSupplier endOffset,
+      Supplier<CompletableFuture<Long>> endOffset,
       LongSupplier currentTimeMillis) {
     this.retention = retention;
     this.endOffset = endOffset;
@@ -44,9 +46,19 @@ final class TombstoneRetention {
                 value -> Math.min(value.millis() / PROBES_PER_RETENTION, MAX_PROBE_INTERVAL_MILLIS))
             .orElse(MAX_PROBE_INTERVAL_MILLIS);
     if (probe == null && nowMillis - state.completeMillis > intervalMillis) {
-      probe = new Probe(nowMillis, endOffset.getAsLong());
+      probe = new Probe(nowMillis, endOffset.get());
     }
-    if (probe != null && probe.endOffset <= position.offset) {
+    applyProbe(position);
+  }
+
+  private void applyProbe(KafkaPosition position) {
+    if (probe == null || !probe.endOffset.isDone()) {
+      return;
+    }
+    if (probe.endOffset.isCompletedExceptionally()) {
+      probe = null;
+    } else if (probe.endOffset.resultNow() <= position.offset) {
+      DebeziumState state = position.getDebezium();
       state.completeMillis = Math.max(state.completeMillis, probe.timeMillis);
       probe = null;
     }
@@ -64,6 +76,7 @@ final class TombstoneRetention {
     if (!position.hasRows) {
       return;
     }
+    applyProbe(position);
     long ageMillis = currentTimeMillis.getAsLong() - state.completeMillis;
     Optional<DeleteRetention> exceeded =
         retention.get().filter(value -> ageMillis > value.millis());

@@ -9,13 +9,19 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -58,6 +64,19 @@ final class Topics {
               }
             });
     return topics;
+  }
+
+  /** Starts to read the offset up to which the partition's transactions have ended. */
+  CompletableFuture<Long> requestEndOffset(TopicPartition partition) {
+    ListOffsetsOptions options =
+        new ListOffsetsOptions(IsolationLevel.READ_COMMITTED)
+            .timeoutMs((int) REQUEST_TIMEOUT.toMillis());
+    return admin
+        .listOffsets(Map.of(partition, OffsetSpec.latest()), options)
+        .partitionResult(partition)
+        .toCompletionStage()
+        .toCompletableFuture()
+        .thenApply(ListOffsetsResultInfo::offset);
   }
 
   /** Returns nothing unless the topic is compacted. Cached until {@link #clearRetentions}. */

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -46,6 +47,10 @@ abstract class DebeziumFixture {
   @Nullable DeleteRetention deleteRetention;
   long nowMillis = 1_000_000;
   long unreadOffsetCount;
+
+  /** If set, the broker's reply to each request for the end offset. */
+  @Nullable CompletableFuture<Long> pendingEndOffset;
+
   int gapOffsetCount;
 
   /** Of the last step. */
@@ -102,7 +107,11 @@ abstract class DebeziumFixture {
             new VersionRules(topicName, topic, source, () -> otherCursors),
             new TombstoneRetention(
                 () -> Optional.ofNullable(deleteRetention),
-                () -> position.offset + gapOffsetCount + unreadOffsetCount,
+                () ->
+                    pendingEndOffset != null
+                        ? pendingEndOffset
+                        : CompletableFuture.completedFuture(
+                            position.offset + gapOffsetCount + unreadOffsetCount),
                 () -> nowMillis),
             () -> SCHEMA,
             null,

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -227,6 +228,21 @@ final class DebeziumVersionsTest extends DebeziumFixture {
     deleteRetention = null;
     assertStopAndSkip("delete.retention.ms", () -> readChange("c", 4, 40));
     assertRows("1=10 2=20 3=30 4=40");
+  }
+
+  @Test
+  void endOffsetThatIsPendingOrFailedNeitherBlocksNorCoversAGap() {
+    deleteRetention = new DeleteRetention(1_000, false);
+    readChange("c", 1, 10);
+    nowMillis += 5_000;
+    pendingEndOffset = new CompletableFuture<>();
+    readChange("c", 2, 20);
+    pendingEndOffset.completeExceptionally(new IllegalStateException("no leader"));
+    readChange("c", 3, 30);
+    assertRows("1=10 2=20 3=30");
+
+    gapOffsetCount = 1;
+    assertStop("delete.retention.ms", () -> readChange("c", 4, 40));
   }
 
   @Test

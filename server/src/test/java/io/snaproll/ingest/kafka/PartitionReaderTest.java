@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
@@ -209,7 +210,7 @@ final class PartitionReaderTest {
             "cursor",
             source,
             new VersionRules("topic", new Topics.Topic("id", 1), source, Map::of),
-            new TombstoneRetention(Optional::empty, () -> 0, () -> 0),
+            new TombstoneRetention(Optional::empty, CompletableFuture::new, () -> 0),
             () -> currentSchema,
             null,
             null,
