@@ -153,7 +153,8 @@ final class DebeziumDecoder {
       throw new IllegalArgumentException(
           ("Kafka's default partitioner puts the record's key in partition %d of %d, so offsets do"
                   + " not order its records; it precedes a change of the partition count, or the"
-                  + " producer has another partitioner")
+                  + " producer has another partitioner. A skip drops only this record, and"
+                  + " --kafka-dead-letter-topic takes all such; then take a snapshot")
               .formatted(expected, state.partitionCount));
     }
     int schemaHash = key.hashSchema();
