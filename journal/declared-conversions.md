@@ -22,13 +22,14 @@ only an outer join makes NULL; and labels from which the unit can be parsed. `cu
 A longer run with another seed found a bug of the first version that 258 handwritten cases missed: after an outer join, a unit left a `CASE` branch with the constant parent that only this branch's test gave it.
 Now only the units themselves leave a branch or a `FILTER`, without such links.
 
-**Independent review.** Statements aimed at the check's premises, not at its rules, found four false ones, which the generator had shared:
+**Independent review.** Statements aimed at the check's premises, not at its rules, found five false ones, which the generator had shared:
 
 | premise | counterexample | rule now |
 | --- | --- | --- |
 | In the `ELSE` of `currency <> x`, both are equal | `x` is a NULL parameter, or the unit is NULL | The engine evaluates `x`; neither side may be NULL |
 | An expression without columns is constant | A window, `unnest`, a correlated CTE, the operand of a simple `CASE` | Those vary |
 | The columns of a union that tell one amount's unit are equal, and a label is a unit | A branch without that amount; `'home'` for dollars in one union and for euros in another | Each column has a variable of its own, and a label is only a grouping key |
+| `COALESCE(unit, x)` tells the unit, since amounts are NULL where it is | A nullable unit column; found by random statements whose currencies have digits of their own | With such a column, `x` must be constant or joined on the unit |
 | Any function keeps its operand's unit | `cents / sign(cents)` passed as a ratio | Only casts and a list of linear functions do |
 
 **Remains.** A wrong rate, and a literal that is meant as a rate, whose product is then added to unconverted amounts of the same original unit.

@@ -66,11 +66,16 @@ final class UnitEqualities {
   Quantity assignCoalescedUnit(Quantity result, List<QueryTree> nodes, List<Quantity> operands) {
     Unit unit = operands.getFirst().value();
     if (unit == null) {
-      return result.withKey(operands.getFirst().key());
+      return keepsKey(nodes.subList(1, nodes.size()))
+          ? result.withKey(operands.getFirst().key())
+          : result;
     }
     Unit key = unit.isPartialKey() ? operands.getFirst().key() : unit;
     for (int i = 1; i < operands.size(); i++) {
       Unit merged = findMergedUnit(unit, operands.get(i).value());
+      if (merged == null && !keepsKey(nodes.subList(i, nodes.size()))) {
+        return result.withValue(sharesConstant(unit, operands) ? unit : null);
+      }
       if (merged == null) {
         boolean isEqual = keepsUnit(unit, nodes.getFirst(), nodes.subList(i, nodes.size()));
         return result
@@ -81,6 +86,11 @@ final class UnitEqualities {
       key = merged.isPartialKey() ? key : merged;
     }
     return result.withValue(unit).withKey(key);
+  }
+
+  /** A fallback that varies would put the amounts whose unit is NULL with those of other units. */
+  private boolean keepsKey(List<QueryTree> fallbacks) {
+    return !hasNullableUnit || fallbacks.stream().allMatch(this::isConstant);
   }
 
   /** Returns the unit that {@code COALESCE(unit, other)} equals in all rows, or null. */

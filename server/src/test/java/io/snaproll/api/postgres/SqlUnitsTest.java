@@ -174,6 +174,8 @@ class SqlUnitsTest {
     SELECT g + gross_cents FROM (SELECT 'USD' currency, gross_cents g FROM revenue WHERE currency = 'EUR' UNION ALL SELECT 'JPY', gross_cents FROM revenue WHERE currency = 'JPY') t JOIN revenue USING (currency)
     WITH t AS (SELECT SUM(gross_cents) FILTER (WHERE currency = 'USD') u, SUM(gross_cents) FILTER (WHERE currency = 'EUR') e FROM revenue) SELECT x + y FROM (SELECT 'a' k, u x, e y FROM t UNION ALL SELECT 'b', e, u FROM t) v
     SELECT SUM(g) FILTER (WHERE k = 'a') + SUM(g) FILTER (WHERE k = 'b') FROM (SELECT 'a' k, gross_cents g FROM revenue WHERE currency = 'USD' UNION ALL SELECT 'b', gross_cents FROM revenue WHERE currency = 'EUR') t
+    SELECT SUM(cents) FROM nullable_units, revenue GROUP BY COALESCE(note, currency)
+    SELECT SUM(cents) FROM nullable_units, revenue GROUP BY COALESCE(upper(note), currency)
     SELECT SUM(gross_cents / sign(gross_cents)) FROM revenue
     SELECT SUM(gross_cents / length(gross_cents::text)) FROM revenue
     SELECT jsonb_path_query(jsonb_agg(gross_cents), '$[0] + $[1]') FROM revenue
@@ -329,6 +331,8 @@ class SqlUnitsTest {
     SELECT SUM(a.cents - b.cents) FROM nullable_units a JOIN nullable_units b ON a.note IS NOT DISTINCT FROM b.note GROUP BY a.note
     SELECT SUM(CASE WHEN note IS DISTINCT FROM 'a' THEN 0 ELSE cents END) FROM nullable_units
     SELECT SUM(sign(gross_cents)) FROM revenue
+    SELECT SUM(a.cents + b.cents) FROM nullable_units a FULL JOIN nullable_units b USING (note) GROUP BY note
+    SELECT SUM(cents) FROM nullable_units GROUP BY COALESCE(note, 'none')
     SELECT SUM(gross_cents) FROM revenue WHERE (currency = 'USD') IS TRUE
     SELECT SUM(g) FILTER (WHERE k = 'a'), SUM(CASE WHEN k = 'b' THEN g END) FROM (SELECT 'a' k, gross_cents g FROM revenue WHERE currency = 'USD' UNION ALL SELECT 'b', gross_cents FROM revenue WHERE currency = 'EUR') t
     SELECT currency, SUM(abs(gross_cents) * sign(refund_cents)) - SUM(floor(refund_cents)::bigint) FROM revenue GROUP BY 1
