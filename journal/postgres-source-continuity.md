@@ -27,3 +27,19 @@ These follow from reading the driver's and the server's behaviour; the first ver
 The connector uses the driver's `CopyDual` on a thread of its own. The driver also allocates any length that the server announces, and `maxResultBuffer` does not cover COPY data. One row with a large
 ignored column would end each node that took the source over. A column list in the publication would omit such columns, but makes PostgreSQL refuse the application's `DROP COLUMN`, and its updates under
 `REPLICA IDENTITY FULL`. So `CopyReader` looks at the length in the driver's buffer, by reflection.
+
+## Timings
+
+`PostgresSourceBenchmark`, with 3 million rows, at a load average of 45 to 155 on 32 cores. Rates are rows/s.
+
+| run | `load` | first copy | backlog | commit to view, median and maximum |
+| --- | --- | --- | --- | --- |
+| 1 | 239,884 | 340,676 | | |
+| 2 | 284,468 | 433,588 | | |
+| 3 | 170,183 | 198,583 | | |
+| 4 | 91,818 | | | |
+| 5 | 188,584 | 261,301 | 151,487 | 242 ms, 256 ms |
+| 6 | 205,648 | 351,823 | 150,923 | 242 ms, 252 ms |
+
+Faults of the benchmark itself ended runs 1 to 4 early. The copy was faster than `load` in each pair. The backlog misses the target of 250,000 rows/s, and has not been profiled:
+the server's one WAL sender, the test's proxy and the node's one decoding thread are the candidates.

@@ -1,5 +1,6 @@
 package io.snaproll.acceptance.source;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.snaproll.acceptance.harness.Waiting;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -15,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class DatabaseProxy implements AutoCloseable {
   private final SourceDatabase database;
   private final ServerSocket listener;
+  private final Thread acceptor;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private volatile boolean isBlocked;
 
@@ -23,7 +25,7 @@ final class DatabaseProxy implements AutoCloseable {
     listener =
         new ServerSocket(
             database.getPort(SourceDatabase.REPLICA + 1), 128, InetAddress.getLoopbackAddress());
-    Thread.startVirtualThread(this::acceptConnections);
+    acceptor = Thread.startVirtualThread(this::acceptConnections);
   }
 
   int getPort() {
@@ -84,6 +86,8 @@ final class DatabaseProxy implements AutoCloseable {
   public void close() throws IOException {
     isBlocked = false;
     listener.close();
+    // The port is free only once accept() has returned.
+    Uninterruptibles.joinUninterruptibly(acceptor);
     closeConnections();
   }
 }
