@@ -37,12 +37,17 @@ public final class FaultInjector {
   }
 
   private final Cluster cluster;
-  private final RecordingClient client;
+  private final Consumer<Operation> recorder;
   private final SplittableRandom random;
 
   public FaultInjector(Cluster cluster, RecordingClient client, long seed) {
+    this(cluster, client::recordOperation, seed);
+  }
+
+  /** {@code recorder} receives the start and the end of each fault. */
+  public FaultInjector(Cluster cluster, Consumer<Operation> recorder, long seed) {
     this.cluster = cluster;
-    this.client = client;
+    this.recorder = recorder;
     random = new SplittableRandom(seed);
   }
 
@@ -90,7 +95,7 @@ public final class FaultInjector {
   public void runFault(
       String description, List<Node> targets, Supplier<Runnable> fault, long durationMillis) {
     cluster.requireRunning();
-    client.recordOperation(
+    recorder.accept(
         new Operation.FaultStarted(
             description, targets.stream().map(Node::getId).collect(toSet())));
     Runnable undo = fault.get();
@@ -98,7 +103,7 @@ public final class FaultInjector {
     long undoMillis = getMonotonicMillis();
     undo.run();
     cluster.waitUntilReady();
-    client.recordOperation(new Operation.FaultEnded(getMonotonicMillis() - undoMillis));
+    recorder.accept(new Operation.FaultEnded(getMonotonicMillis() - undoMillis));
   }
 
   private Runnable startFault(Kind kind, List<Node> targets) {
