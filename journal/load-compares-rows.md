@@ -30,6 +30,7 @@ A key's version never decreases, and a delete keeps its version forever. So once
 - **Erased values** differ from the file's, so they are a conflict. During an erasure replicas may disagree on that; only `replace` writes in either case.
 - **Lost replies.** The run's cursor shows which requests committed, but not their counts. The summary lists those rows separately, instead of storing counts in the log.
 - **Older nodes** would ignore the header and write every row. A run therefore starts with an empty request, whose reply must have the counts.
+  The first version had no test of that, and parsed absent counts as zeros: against a release 3 node it reverted a correction, and reported 0 written rows.
 
 ### The fence
 

@@ -191,6 +191,21 @@ class LoadCommandTest {
     }
   }
 
+  @Test
+  void sendsNoRowToANodeThatWouldNotCompareIt() throws IOException {
+    Path file = Files.writeString(resolveFile("a.csv"), formatRows(3));
+    commitOrders(client, formatOrder(sellerId + "-1", 1, sellerId, 100));
+    try (LoadProxy proxy = new LoadProxy(List.of(client), Integer.MAX_VALUE, Integer.MAX_VALUE)) {
+      proxy.dropConflictHeader();
+      Launcher.Result result =
+          Launcher.runCommand("load", "--url", proxy.getUrl(), "--table=orders", file);
+
+      assertThat(result.exitCode()).isEqualTo(2);
+      assertThat(result.standardError()).contains("upgrade the cluster", "no rows were loaded");
+      assertSellerTotal(1, 100);
+    }
+  }
+
   private Process startDelayedReplacement(LoadProxy proxy, Path file) {
     Process load =
         Launcher.startCommand(

@@ -28,6 +28,7 @@ final class LoadProxy implements AutoCloseable {
   private volatile int lastPosition;
   private final int lostReplyPosition;
   private final AtomicInteger requestCount = new AtomicInteger();
+  private volatile String headerNamePattern = "Load-.*|Content-type";
   private volatile boolean hasCommittedLastPosition;
   private volatile @Nullable Supplier<Response> lastRefusedRequest;
 
@@ -58,6 +59,11 @@ final class LoadProxy implements AutoCloseable {
     return requireNonNull(lastRefusedRequest).get();
   }
 
+  /** The nodes then act like those of release 3, which do not know that header. */
+  void dropConflictHeader() {
+    headerNamePattern = "Load-(?!on-conflict).*|Content-type";
+  }
+
   void acceptAllPositions() {
     lastPosition = Integer.MAX_VALUE;
   }
@@ -78,7 +84,7 @@ final class LoadProxy implements AutoCloseable {
                       Maps.transformValues(
                           Maps.filterKeys(
                               exchange.getRequestHeaders(),
-                              name -> name.matches("Load-.*|Content-type")),
+                              name -> name.matches(headerNamePattern)),
                           List::getFirst),
                       Waiting.DEFAULT_TIMEOUT);
       if (position > lastPosition) {

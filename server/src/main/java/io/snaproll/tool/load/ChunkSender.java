@@ -20,6 +20,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 
 /**
  * Sends the chunks of one run, with several requests in flight. Each names the position before it,
@@ -172,7 +173,10 @@ final class ChunkSender {
 
   private LoadCounts parseCounts(String reply) throws IOException {
     try {
-      return Json.MAPPER.readValue(reply, LoadCounts.class);
+      return Json.MAPPER
+          .readerFor(LoadCounts.class)
+          .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .readValue(reply);
     } catch (JacksonException e) {
       throw new IOException(
           "POST %s%s returned no written_count; upgrade the cluster to this release"
