@@ -27,12 +27,20 @@ Seen on MySQL 9.6:
 - A version comment that the server skipped is logged without its `!`, so the remaining ones are code.
 - Row events carry a flag if the server logs cascades. Checking that, not only the setting, also catches a period of `innodb_native_foreign_keys=ON` while no node was connected.
 
-`MODIFY` of a mapped column always stops, even if it only widens the type. Proving that harmless needs the earlier type, which the position does not hold.
+`MODIFY` of a mapped column starts a copy. Proving that it only widens the type would need the earlier type, which the position does not hold; stopping, the first design, needed an operator for every new enum label.
+
+The first list of harmless DDL was wrong in two ways:
+
+- `ADD FOREIGN KEY`, `ADD CHECK` and `PARTITION BY` use `ALGORITHM=COPY`, which recomputes stored columns in the session of the DDL. `DATE(ts)` moved by a day under another time zone, and 2027-02-31 became the zero date.
+  With `old_alter_table`, which the log does not show, even `OPTIMIZE` does this. So only a named algorithm proves DDL on such a table harmless, and any other starts a copy.
+- The event of a prepared statement has the `sql_mode` and character set at `EXECUTE`, not those under which it was parsed. A statement is therefore also read under the other quoting rules, as UTF-8 and as Latin-1. If one of these readings is harmful, a copy starts.
 
 ## A wrong guess about savepoints
 
 I expected the log to keep the rows that `ROLLBACK TO` undoes if the transaction also wrote a non-transactional table, and built a buffer that spilled to disk for all rows after a savepoint.
 With row format and GTIDs, MySQL 9.6 removed the undone rows in every case that I tried: MyISAM and MEMORY tables, temporary tables, and triggers. I deleted the buffer. A logged `ROLLBACK TO` after rows of a mapped table stops the source.
+
+One case remains: if a statement fails after its function has created a temporary table, the undone rows stay in the log, with the same events and flags as committed ones.
 
 ## MySQL 8.0
 

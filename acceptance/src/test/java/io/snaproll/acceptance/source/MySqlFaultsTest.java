@@ -72,7 +72,6 @@ final class MySqlFaultsTest {
           """
           XA PREPARE ~ XA START 'x'; INSERT INTO @ (id) VALUES (5); XA END 'x'; XA PREPARE 'x'; XA ROLLBACK 'x'
           partial JSON ~ SET binlog_row_value_options = PARTIAL_JSON; UPDATE @ SET cents = 5, note = JSON_SET(note, '$[0]', 2)
-          MODIFY id ~ ALTER TABLE @ MODIFY id BIGINT; UPDATE @ SET cents = 300
           TRUNCATE PARTITION ~ ALTER TABLE @ TRUNCATE PARTITION p0
           dropped_partitions ~ ALTER TABLE @ DROP PARTITION p0
           RENAME TABLE ~ CREATE TABLE @_new LIKE @; RENAME TABLE @ TO @_old, @_new TO @
@@ -101,6 +100,17 @@ final class MySqlFaultsTest {
         ALTER TABLE @ DROP PARTITION p0; INSERT INTO @ (id, cents) VALUES (10, 100)\
         """);
     waitForRows(expectedRows.split(" ", -1));
+  }
+
+  @Test
+  void followsWidenedKeyWithoutOperator() {
+    followTable(RANGES, "");
+    executeSql(
+        "ALTER TABLE @ MODIFY id BIGINT; UPDATE @ SET cents = 300; INSERT INTO @ (id, cents) VALUES"
+            + " (8, 80)");
+    waitUntilEqual();
+    executeSql("UPDATE @ SET cents = 81 WHERE id = 8");
+    waitUntilEqual();
   }
 
   @Test

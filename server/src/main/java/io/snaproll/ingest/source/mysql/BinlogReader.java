@@ -139,6 +139,11 @@ final class BinlogReader implements AutoCloseable {
     }
   }
 
+  static SourceStoppedException createMissingGtidError() {
+    return new SourceStoppedException(
+        "the binlog has a transaction without a GTID; keep gtid_mode=ON");
+  }
+
   /** Returns whether an event begins to arrive in time. Throws if the heartbeats have ceased. */
   boolean awaitEvent(long timeoutMillis) throws IOException {
     if (payload != null || packets.awaitData(timeoutMillis)) {
@@ -158,7 +163,12 @@ final class BinlogReader implements AutoCloseable {
     packets.startMessage();
     int marker = packets.read();
     if (marker == MySqlConnection.ERROR_MARKER) {
-      throw MySqlConnection.parseError(packets.readRemaining());
+      IOException error = MySqlConnection.parseError(packets.readRemaining());
+      // All failures of a dump share one error code.
+      if (String.valueOf(error.getMessage()).startsWith("Cannot replicate anonymous transaction")) {
+        throw createMissingGtidError();
+      }
+      throw error;
     }
     if (marker == MySqlConnection.EOF_MARKER) {
       return END_OF_LOG;

@@ -5,6 +5,8 @@ import io.snaproll.ingest.source.SourceColumn;
 import io.snaproll.ingest.source.SourceColumn.Kind;
 import io.snaproll.ingest.source.SourceRow;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
 
 /**
  * A row of {@code information_schema.columns}. It selects and converts a value so that the result
@@ -46,6 +48,16 @@ record CatalogColumn(
         || dataType.endsWith("binary")
         || dataType.endsWith("text")
         || dataType.endsWith("blob");
+  }
+
+  /** An empty label prints like the ENUM's value for invalid input, or like the empty SET. */
+  boolean hasAmbiguousLabels() {
+    if (!dataType.equals("enum") && !dataType.equals("set")) {
+      return false;
+    }
+    String list = columnType.substring(columnType.indexOf('\'') + 1, columnType.lastIndexOf('\''));
+    List<String> labels = List.of(list.split("','", -1));
+    return labels.contains("") || Set.copyOf(labels).size() < labels.size();
   }
 
   boolean isGenerated() {

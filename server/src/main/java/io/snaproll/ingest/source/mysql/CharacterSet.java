@@ -103,7 +103,13 @@ final class CharacterSet {
   @Nullable String decodeText(byte[] bytes, int offset, int length) {
     if (charset != null) {
       try {
-        return charset.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length)).toString();
+        String text =
+            charset.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length)).toString();
+        // Java's UTF-32BE alone drops a leading byte order mark, which MySQL treats as a character.
+        boolean lostMark =
+            charset.equals(StandardCharsets.UTF_32BE)
+                && text.codePoints().count() * Integer.BYTES < length;
+        return lostMark ? "\uFEFF" + text : text;
       } catch (CharacterCodingException e) {
         return null;
       }

@@ -7,6 +7,7 @@ import com.github.shyiko.mysql.binlog.event.MySqlGtid;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Operations on sets of GTIDs that the library lacks. */
 final class GtidSets {
@@ -30,16 +31,19 @@ final class GtidSets {
   }
 
   /**
-   * Returns the highest GTID of each origin in the newest file that has a member of {@code
+   * Returns the last GTID of each interval in the newest file that has a member of {@code
    * executed}. The last transaction of the log is normally one of them; otherwise the caller gets
-   * one shortly before it. The result is empty if the log has no transaction.
+   * one shortly before it. The result is empty if the log does not end with a transaction that has
+   * a GTID.
    */
   static GtidSet findLastGtids(MySqlConnection connection, GtidSet executed) throws IOException {
     for (List<String> file : connection.queryRows("SHOW BINARY LOGS").reversed()) {
+      if (beginsWithoutGtid(connection, file.get(0))) {
+        // The server refuses a dump that crosses such a file.
+        break;
+      }
       // The second event of a file lists the GTIDs of all files before it.
-      String sql =
-          "SHOW BINLOG EVENTS IN '%s' LIMIT 1, 1".formatted(file.get(0).replace("'", "''"));
-      GtidSet previous = new GtidSet(connection.queryRows(sql).getFirst().getLast());
+      GtidSet previous = new GtidSet(queryEvent(connection, file.get(0), 1).getFirst().getLast());
       GtidSet logged =
           subtractSet(
               connection,
@@ -48,15 +52,32 @@ final class GtidSets {
       if (!logged.getUUIDSets().isEmpty()) {
         return new GtidSet(
             logged.getUUIDSets().stream()
-                .map(GtidSets::formatHighestGtid)
+                .flatMap(GtidSets::formatIntervalEnds)
                 .collect(Collectors.joining(",")));
       }
     }
     return new GtidSet("");
   }
 
-  private static String formatHighestGtid(GtidSet.UUIDSet origin) {
-    long number = origin.getIntervals().getLast().getEnd();
-    return new MySqlGtid(origin.getTag(), origin.getServerId(), number).toString();
+  /** Each change of {@code gtid_mode} begins a new file. */
+  static boolean beginsWithoutGtid(MySqlConnection connection, String fileName) throws IOException {
+    return queryEvent(connection, fileName, 2).stream()
+        .anyMatch(event -> event.get(2).equals("Anonymous_Gtid"));
+  }
+
+  /** Returns one row, or none if the file has no event of that index. */
+  private static List<List<String>> queryEvent(
+      MySqlConnection connection, String fileName, int eventIndex) throws IOException {
+    return connection.queryRows(
+        "SHOW BINLOG EVENTS IN '%s' LIMIT %d, 1"
+            .formatted(fileName.replace("'", "''"), eventIndex));
+  }
+
+  /** After an explicit {@code gtid_next}, the server fills the gap below the highest GTID. */
+  private static Stream<String> formatIntervalEnds(GtidSet.UUIDSet origin) {
+    return origin.getIntervals().stream()
+        .map(
+            interval ->
+                new MySqlGtid(origin.getTag(), origin.getServerId(), interval.getEnd()).toString());
   }
 }

@@ -13,7 +13,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param lastCommitMicros its original commit time, which replicas preserve and a reused GTID lacks
  * @param file the file that was being read; it proves continuity once {@code lastGtid} is purged
  * @param hasCascades whether a foreign key can change the rows of a mapped table
- * @param hasGeneratedColumns whether a mapped column is computed from others
+ * @param rebuildSensitiveTableIds the tables in which a rebuild can change a mapped value
  * @param preparedXids hashes of the prepared XA transactions that changed no mapped table
  */
 record MySqlPosition(
@@ -22,7 +22,7 @@ record MySqlPosition(
     @JsonProperty("last_commit_micros") long lastCommitMicros,
     @JsonProperty("file") LogFile file,
     @JsonProperty("has_cascades") boolean hasCascades,
-    @JsonProperty("has_generated_columns") boolean hasGeneratedColumns,
+    @JsonProperty("rebuild_sensitive_table_ids") List<Integer> rebuildSensitiveTableIds,
     @JsonProperty("prepared_xids") List<String> preparedXids) {
 
   static MySqlPosition parsePosition(String text) {

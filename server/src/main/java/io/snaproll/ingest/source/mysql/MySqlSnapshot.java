@@ -70,7 +70,10 @@ final class MySqlSnapshot implements SourceSnapshot {
                 0,
                 binlog.getFile(),
                 tables.stream().anyMatch(SourceTable::hasCascades),
-                tables.stream().anyMatch(SourceTable::hasGeneratedColumns),
+                tables.stream()
+                    .filter(SourceTable::isRebuildSensitive)
+                    .map(table -> table.getMapping().table().id())
+                    .toList(),
                 List.of());
         TransactionReader reader = session.createReader(binlog, partitionPolicy, start);
         ChangeOverlay overlay = new ChangeOverlay();

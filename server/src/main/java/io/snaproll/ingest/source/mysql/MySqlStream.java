@@ -201,16 +201,24 @@ final class MySqlStream implements ChangeStream {
   }
 
   private void requireFile(LogFile file) throws IOException {
-    boolean isListed =
+    List<String> unreadFileNames =
         statusConnection.queryRows("SHOW BINARY LOGS").stream()
-            .anyMatch(row -> row.getFirst().equals(file.name()));
-    if (!isListed
+            .map(List::getFirst)
+            .dropWhile(name -> !name.equals(file.name()))
+            .toList();
+    if (unreadFileNames.isEmpty()
         || !BinlogReader.identifyFile(session.openConnectionToSameServer(), file.name())
             .equals(file)) {
       throw new SourceStoppedException(
           ("the server has purged the last transaction that was read, and lacks %s of server %s,"
                   + " so it may have been restored; raise binlog_expire_logs_seconds")
               .formatted(file.name(), file.serverUuid()));
+    }
+    // A dump omits the leading files that have no new GTID, whatever else they have.
+    for (String name : unreadFileNames) {
+      if (GtidSets.beginsWithoutGtid(statusConnection, name)) {
+        throw BinlogReader.createMissingGtidError();
+      }
     }
   }
 

@@ -7,6 +7,8 @@ import com.google.common.base.CharMatcher;
 import io.snaproll.ingest.source.SourceStoppedException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A statement in the binlog, with the state of its session that decides how it is parsed.
@@ -65,5 +67,19 @@ record QueryEvent(String database, String bytes, long sqlMode, int clientCollati
               + " SET NAMES utf8mb4");
     }
     return Tokens.tokenize(sql, sqlMode);
+  }
+
+  /**
+   * Returns the other well-formed ways to split the statement. The event has the session's state at
+   * EXECUTE, but the server parsed a prepared statement under the state at PREPARE.
+   */
+  List<Tokens> listAlternativeTokens() {
+    if (CharMatcher.ascii().matchesAllOf(bytes) && !bytes.contains("\\")) {
+      return List.of();
+    }
+    return Stream.of(bytes, new String(bytes.getBytes(ISO_8859_1), UTF_8))
+        .distinct()
+        .flatMap(sql -> Tokens.tokenizeInAllModes(sql).stream())
+        .toList();
   }
 }

@@ -69,8 +69,17 @@ final class SourceTable {
     return hasCascades;
   }
 
-  boolean hasGeneratedColumns() {
-    return columns.stream().anyMatch(CatalogColumn::isGenerated);
+  /**
+   * Returns whether {@code ALGORITHM=COPY} can change a mapped value. It recomputes generated
+   * columns under its session's settings, and zeroes the invalid dates that a VARCHAR accepts.
+   */
+  boolean isRebuildSensitive() {
+    return IntStream.range(0, columns.size())
+        .anyMatch(
+            i ->
+                columns.get(i).isGenerated()
+                    || (columns.get(i).dataType().startsWith("date")
+                        && mapping.table().columns().get(lakeIndexes[i]).type().isVarchar()));
   }
 
   /** Returns conditions on the key, of which each row satisfies exactly one. */
@@ -167,6 +176,8 @@ final class SourceTable {
       reason = "distinguishes keys by trailing spaces, which CHAR removes; declare it as VARCHAR";
     } else if (isKey && column.textFormat().characterSet().hasDuplicateCharacters()) {
       reason = "has a character set in which two keys can have one text; convert it to utf8mb4";
+    } else if (isKey && column.hasAmbiguousLabels()) {
+      reason = "has an empty or repeated label, so two keys can have one text; rename that label";
     } else {
       return;
     }

@@ -4,20 +4,22 @@ import com.google.common.base.Ascii;
 import io.snaproll.ingest.source.CopyRequiredException;
 import io.snaproll.ingest.source.SourceStoppedException;
 import io.snaproll.ingest.source.TableMapping;
+import io.snaproll.schema.Column;
 import io.snaproll.schema.DroppedPartitionPolicy;
 import io.snaproll.schema.Table;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a logged statement may have changed a mapped table without row events. It lists
- * what is harmless, so anything unknown stops the source. Messages quote only keywords and names,
- * because a statement may hold the values of rows.
+ * what is harmless and what a new copy repairs, so anything unknown stops the source. Messages
+ * quote only keywords and names, because a statement may hold the values of rows.
  */
 final class StatementCheck {
   private static final Set<String> HARMLESS_VERBS =
-      Set.of("ANALYZE", "FLUSH", "GRANT", "OPTIMIZE", "REPAIR", "REVOKE");
+      Set.of("ANALYZE", "FLUSH", "GRANT", "REPAIR", "REVOKE");
 
   /** The words after ALTER or DROP that begin an object without rows of its own. */
   private static final Set<String> ROWLESS_OBJECTS =
@@ -45,20 +47,23 @@ final class StatementCheck {
 
   private final MappedTables tables;
   private final DroppedPartitionPolicy partitionPolicy;
-  private final boolean hasGeneratedColumns;
+  private final List<Integer> rebuildSensitiveTableIds;
   private final String defaultDatabase;
   private final Tokens statement;
   private boolean addsCascade;
 
+  /** A cause to stop in a later clause takes precedence, so this is thrown at the end. */
+  private @Nullable String copyReason;
+
   StatementCheck(
       MappedTables tables,
       DroppedPartitionPolicy partitionPolicy,
-      boolean hasGeneratedColumns,
+      List<Integer> rebuildSensitiveTableIds,
       String defaultDatabase,
       Tokens statement) {
     this.tables = tables;
     this.partitionPolicy = partitionPolicy;
-    this.hasGeneratedColumns = hasGeneratedColumns;
+    this.rebuildSensitiveTableIds = rebuildSensitiveTableIds;
     this.defaultDatabase = defaultDatabase;
     this.statement = statement;
   }
@@ -69,8 +74,9 @@ final class StatementCheck {
     boolean isKnown =
         switch (verb) {
           case "ALTER" -> checkAlter();
-          case "CREATE" -> !isCreateTableWithQuery();
+          case "CREATE" -> checkCreate();
           case "DROP" -> checkDrop();
+          case "OPTIMIZE" -> checkOptimize();
           case "RENAME" ->
               acceptTableKeyword() ? checkTableList("RENAME TABLE") : statement.accept("USER");
           case "SET" -> statement.accept("PASSWORD") || statement.accept("DEFAULT", "ROLE");
@@ -87,11 +93,50 @@ final class StatementCheck {
                   + " binlog_format=ROW")
               .formatted(Ascii.truncate(verb, 20, "...")));
     }
+    if (copyReason != null) {
+      throw new CopyRequiredException(copyReason);
+    }
   }
 
   /** Returns whether the statement gave a mapped table a foreign key that changes its rows. */
   boolean addsCascade() {
     return addsCascade;
+  }
+
+  private boolean checkCreate() {
+    if (INDEX_KEYWORDS.contains(statement.peekKeyword(0)) && statement.skipPast("ON")) {
+      checkRebuild(readTable());
+      return true;
+    }
+    return !isCreateTableWithQuery();
+  }
+
+  private boolean checkOptimize() {
+    boolean namesTables = acceptTableKeyword();
+    do {
+      checkRebuild(readTable());
+    } while (statement.accept(","));
+    return namesTables;
+  }
+
+  /**
+   * The binlog does not show the algorithm that the server chose, unless the statement names it.
+   */
+  private void checkRebuild(@Nullable TableMapping table) {
+    if (table == null || !rebuildSensitiveTableIds.contains(table.table().id())) {
+      return;
+    }
+    String algorithm = "";
+    for (Tokens options = statement.copyRest(); options.skipPast("ALGORITHM"); ) {
+      options.accept("=");
+      algorithm = options.readKeyword();
+    }
+    if (!algorithm.equals("INSTANT") && !algorithm.equals("INPLACE")) {
+      copyReason =
+          "DDL without ALGORITHM=INSTANT or INPLACE may have recomputed the generated columns or"
+              + " dates of "
+              + table;
+    }
   }
 
   private boolean isCreateTableWithQuery() {
@@ -113,7 +158,15 @@ final class StatementCheck {
     }
     if (statement.accept("INDEX")) {
       boolean isPrimary = Ascii.equalsIgnoreCase(statement.readName(), "PRIMARY");
-      return !isPrimary || (statement.accept("ON") && checkTableList("DROP PRIMARY KEY"));
+      if (!statement.accept("ON")) {
+        return false;
+      }
+      if (isPrimary) {
+        requireUnmapped("DROP PRIMARY KEY");
+      } else {
+        checkRebuild(readTable());
+      }
+      return true;
     }
     return acceptTableKeyword()
         ? checkTableList("DROP TABLE")
@@ -151,17 +204,16 @@ final class StatementCheck {
             && (statement.contains("CASCADE")
                 || statement.contains("DELETE", "SET")
                 || statement.contains("UPDATE", "SET"));
-    boolean fillsColumn = false;
+    checkRebuild(table);
     while (statement.hasNext()) {
       if (statement.peekKeyword(1).equals("PARTITION") && !statement.peekKeyword(2).equals("BY")) {
         // Such a clause is the last, and has commas of its own.
         checkPartitionClause(table);
         break;
       }
-      fillsColumn |= checkClause(table, statement.readListItem());
-    }
-    if (fillsColumn) {
-      throw new CopyRequiredException("ALTER TABLE added a mapped column with values to " + table);
+      if (checkClause(table, statement.readListItem())) {
+        copyReason = "ALTER TABLE added or converted a mapped column of " + table;
+      }
     }
     return true;
   }
@@ -185,7 +237,7 @@ final class StatementCheck {
     }
   }
 
-  /** Returns whether the clause gave values to a mapped column that the table lacked. */
+  /** Returns whether the clause may have filled or converted the values of a mapped column. */
   private boolean checkClause(TableMapping table, Tokens clause) {
     boolean hasOtherEngine = hasOtherEngine(clause);
     String verb = clause.readKeyword();
@@ -205,14 +257,20 @@ final class StatementCheck {
         return addsFilledColumn(table, clause);
       }
       case "DROP" -> requireUnmappedColumn(table, clause, operation);
-      case "MODIFY", "CHANGE" -> {
+      case "CONVERT" -> {
+        return true;
+      }
+      case "MODIFY" -> {
+        return isMappedColumn(table, clause.readName());
+      }
+      case "CHANGE" -> {
+        Tokens names = clause.copyRest();
+        String oldName = names.readName();
+        if (oldName.equalsIgnoreCase(names.readName())) {
+          return isMappedColumn(table, oldName);
+        }
         requireUnmappedColumn(table, clause, operation);
-        if (verb.equals("CHANGE")) {
-          requireUnmappedColumn(table, clause, operation);
-        }
-        if (hasGeneratedColumns) {
-          throw createError(operation + ", which recomputes generated columns,", table.toString());
-        }
+        requireUnmappedColumn(table, clause, operation);
       }
       case "RENAME" -> {
         if (!namesColumn) {
@@ -254,9 +312,13 @@ final class StatementCheck {
     boolean isFilled = false;
     while (clause.hasNext()) {
       Tokens column = clause.readListItem();
-      isFilled |=
-          isMappedColumn(table, column.readName())
-              && (column.containsAny(FILLING_KEYWORDS) || hasDefaultValue(column));
+      Column lakeColumn = findLakeColumn(table, column.readName());
+      if (lakeColumn != null) {
+        // Only a copy records that a date in a VARCHAR makes the table sensitive to rebuilds.
+        boolean isDateText =
+            lakeColumn.type().isVarchar() && column.peekKeyword(0).startsWith("DATE");
+        isFilled |= isDateText || column.containsAny(FILLING_KEYWORDS) || hasDefaultValue(column);
+      }
     }
     return isFilled;
   }
@@ -278,10 +340,17 @@ final class StatementCheck {
   }
 
   private static boolean isMappedColumn(TableMapping mapping, String name) {
+    return findLakeColumn(mapping, name) != null;
+  }
+
+  private static @Nullable Column findLakeColumn(TableMapping mapping, String name) {
     Table table = mapping.table();
     return IntStream.range(0, table.columns().size())
         .filter(index -> index != table.versionColumnIndex())
-        .anyMatch(index -> table.columns().get(index).name().equalsIgnoreCase(name));
+        .mapToObj(table.columns()::get)
+        .filter(column -> column.name().equalsIgnoreCase(name))
+        .findFirst()
+        .orElse(null);
   }
 
   private void requireUnmapped(String operation) {

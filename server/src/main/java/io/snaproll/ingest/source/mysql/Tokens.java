@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** A cursor over the tokens of a statement that the server has accepted, without its comments. */
 final class Tokens {
@@ -17,6 +18,8 @@ final class Tokens {
 
   /** {@code keyword} is the upper-case text of a word or symbol, and empty if it was quoted. */
   private record Token(String text, String keyword) {}
+
+  private static final Token UNCLOSED_QUOTE = new Token("", "'");
 
   private final List<Token> tokens;
   private int index;
@@ -60,6 +63,15 @@ final class Tokens {
       }
     }
     return new Tokens(tokens);
+  }
+
+  /** Returns the tokens under each {@code sql_mode} that leaves no open quote or stray escape. */
+  static List<Tokens> tokenizeInAllModes(String sql) {
+    return LongStream.of(0, ANSI_QUOTES, NO_BACKSLASH_ESCAPES)
+        .mapToObj(sqlMode -> tokenize(sql, sqlMode))
+        .filter(
+            statement -> !statement.tokens.contains(UNCLOSED_QUOTE) && !statement.contains("\\"))
+        .toList();
   }
 
   boolean hasNext() {
@@ -140,12 +152,13 @@ final class Tokens {
     while (end < sql.length()) {
       char character = sql.charAt(end++);
       if (character == quote && (end == sql.length() || sql.charAt(end) != quote)) {
-        break;
+        tokens.add(new Token(text.toString(), ""));
+        return end;
       }
       end += character == quote || (character == '\\' && hasEscapes) ? 1 : 0;
       text.append(character);
     }
-    tokens.add(new Token(text.toString(), ""));
+    tokens.add(UNCLOSED_QUOTE);
     return end;
   }
 

@@ -81,7 +81,7 @@ final class TransactionReader {
         lastHeader == null ? start.lastCommitMicros() : lastHeader.originalCommitMicros(),
         binlog.getFile().name().isEmpty() ? start.file() : binlog.getFile(),
         hasCascades,
-        start.hasGeneratedColumns(),
+        start.rebuildSensitiveTableIds(),
         List.copyOf(preparedXids));
   }
 
@@ -166,6 +166,7 @@ final class TransactionReader {
           BinlogReader.ROTATE,
           BinlogReader.STOP ->
           null;
+      case BinlogReader.ANONYMOUS_GTID -> throw BinlogReader.createMissingGtidError();
       default -> throw createEventError(type);
     };
   }
@@ -177,8 +178,6 @@ final class TransactionReader {
   private static SourceStoppedException createEventError(int type) {
     return new SourceStoppedException(
         switch (type) {
-          case BinlogReader.ANONYMOUS_GTID ->
-              "the binlog has a transaction without a GTID; set gtid_mode=ON";
           case BinlogReader.INCIDENT ->
               "the binlog has an incident, so it lacks changes; see the server's error log";
           default ->
@@ -291,15 +290,28 @@ final class TransactionReader {
       } else if (sink == null) {
         mayChangeMappedTable = true;
       } else {
-        applyStatement(query.database(), query.tokenize(characterSets));
+        applyStatement(query);
       }
       return !hasBegun;
     }
 
-    private void applyStatement(String database, Tokens statement) {
+    private void applyStatement(QueryEvent query) throws IOException {
+      checkStatement(query.database(), query.tokenize(characterSets));
+      try {
+        for (Tokens statement : query.listAlternativeTokens()) {
+          checkStatement(query.database(), statement);
+        }
+      } catch (SourceStoppedException e) {
+        throw new CopyRequiredException(
+            "if a statement was prepared under another sql_mode or character set, "
+                + e.getMessage());
+      }
+    }
+
+    private void checkStatement(String database, Tokens statement) {
       StatementCheck check =
           new StatementCheck(
-              tables, partitionPolicy, start.hasGeneratedColumns(), database, statement);
+              tables, partitionPolicy, start.rebuildSensitiveTableIds(), database, statement);
       check.checkStatement();
       hasCascades |= check.addsCascade();
     }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A copy is at exactly its position, and a stream continues only on the same history. */
 final class MySqlContinuityTest extends SharedServerTest {
@@ -102,6 +103,36 @@ final class MySqlContinuityTest extends SharedServerTest {
     purgeOldFiles(server);
     follower.assertStreamStops("may have been restored");
     assertThat(follower.copyTable().assertStreamEqualsCopy()).containsExactly("2|20", "3|30");
+  }
+
+  @Test
+  void identifiesHistoryByLastTransactionBelowHighestGtid() throws Exception {
+    String explicitGtid = "SET gtid_next = CONCAT(@@server_uuid, ':1000'); BEGIN; COMMIT";
+    server.executeSql("RESET BINARY LOGS AND GTIDS; " + explicitGtid);
+    Follower follower = followOrders("");
+    // The transaction with the highest GTID is not the last, so a restore may keep it.
+    assertThat(MySqlPosition.parsePosition(follower.position).lastGtid()).endsWith(":2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsAtTransactionWithoutGtid(boolean isLastTransactionPurged) throws Exception {
+    Follower follower = followOrders("");
+    if (isLastTransactionPurged) {
+      server.executeSql("FLUSH BINARY LOGS");
+      purgeOldFiles(server);
+      follower.copyTable();
+    }
+    server.executeSql(
+        """
+        SET GLOBAL gtid_mode = ON_PERMISSIVE; SET GLOBAL gtid_mode = OFF_PERMISSIVE; %s;
+        SET GLOBAL gtid_mode = ON_PERMISSIVE; SET GLOBAL gtid_mode = ON\
+        """
+            .formatted(UPDATE));
+    follower.assertStreamStops("without a GTID");
+    follower.copyTable();
+    server.executeSql(UPDATE);
+    assertThat(follower.assertStreamEqualsCopy()).contains("1|12");
   }
 
   @Test

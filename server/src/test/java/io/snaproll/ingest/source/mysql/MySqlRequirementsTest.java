@@ -62,6 +62,8 @@ final class MySqlRequirementsTest extends SharedServerTest {
   @CsvSource({
     "VARCHAR(5) COLLATE utf8mb4_0900_ai_ci, CHAR(5), trailing spaces",
     "VARCHAR(5) CHARSET cp932, VARCHAR, two keys",
+    "'ENUM(\"a\", \"\")', VARCHAR, empty or repeated label",
+    "'SET(\"\", \"a\")', VARCHAR, empty or repeated label",
     "VARCHAR(5) CHARSET gb18030, VARCHAR, CHARACTER SET gb18030"
   })
   void refusesKey(String sourceType, String lakeType, String expectedCause) throws Exception {

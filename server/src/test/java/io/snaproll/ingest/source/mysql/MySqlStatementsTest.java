@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.github.shyiko.mysql.binlog.network.ServerException;
 import io.snaproll.ingest.source.CopyRequiredException;
 import io.snaproll.schema.DroppedPartitionPolicy;
+import io.snaproll.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each statement either keeps the stream equal to the table, or stops it with its cause. */
+/**
+ * Each statement either keeps the stream equal to the table, starts a copy, or stops with its
+ * cause.
+ */
 final class MySqlStatementsTest extends SharedServerTest {
   private static final String RANGES =
       "PARTITION BY RANGE (id) (PARTITION p0 VALUES LESS THAN (2), PARTITION p1 VALUES LESS THAN"
@@ -71,6 +75,7 @@ final class MySqlStatementsTest extends SharedServerTest {
             + " UPDATE orders SET cents = 1; COMMIT",
         "BEGIN; CREATE TEMPORARY TABLE x (n INT); DELETE FROM orders; ROLLBACK",
         "SET NAMES latin1; ALTER TABLE orders COMMENT 'é'",
+        "CREATE TABLE x (n INT) COMMENT 'it\\'s a table, isn\\'t it'",
       })
   void continuesAfter(String script) throws Exception {
     server.executeSql(OTHER_TABLES);
@@ -97,14 +102,10 @@ final class MySqlStatementsTest extends SharedServerTest {
           EXCHANGE PARTITION ~ ALTER TABLE orders EXCHANGE PARTITION p0 WITH TABLE other
           EXCHANGE PARTITION ~ ALTER TABLE orders REMOVE PARTITIONING; ALTER TABLE other PARTITION BY HASH (id); ALTER TABLE other EXCHANGE PARTITION p0 WITH TABLE orders
           REORGANIZE PARTITION ~ ALTER TABLE orders PARTITION BY LIST (id) (PARTITION p VALUES IN (1,2,3)); ALTER TABLE orders REORGANIZE PARTITION p INTO (PARTITION p VALUES IN (1))
-          MODIFY cents ~ ALTER TABLE orders COMMENT 'x', MODIFY cents DECIMAL(1,0)
-          MODIFY cents ~ SET sql_mode = 'NO_BACKSLASH_ESCAPES'; ALTER TABLE orders COMMENT '\\', MODIFY cents INT
-          MODIFY id ~ ALTER TABLE orders MODIFY id INT
           CHANGE CENTS ~ ALTER TABLE orders CHANGE CENTS old BIGINT, ADD cents BIGINT
+          DROP cents ~ ALTER TABLE orders MODIFY id INT, DROP cents
           DROP cents ~ ALTER TABLE orders DROP COLUMN cents, ADD cents BIGINT
           RENAME cents ~ ALTER TABLE orders RENAME COLUMN cents TO old
-          CONVERT ~ ALTER TABLE orders CONVERT TO CHARACTER SET latin1
-          CONVERT ~ ALTER TABLE orders COMMENT 'x', CONVERT TO CHARACTER SET latin1
           PRIMARY KEY ~ ALTER TABLE orders DROP PRIMARY KEY
           PRIMARY KEY ~ ALTER TABLE orders DROP INDEX `PRIMARY`
           PRIMARY KEY ~ DROP INDEX `PRIMARY` ON orders
@@ -176,16 +177,94 @@ final class MySqlStatementsTest extends SharedServerTest {
     assertThat(follower.assertStreamEqualsCopy()).containsExactly("3|30");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET sql_mode = ''; ALTER TABLE orders COMMENT 'x', MODIFY cents DECIMAL(1,0)",
+        "SET sql_mode = 'NO_BACKSLASH_ESCAPES'; ALTER TABLE orders COMMENT '\\', MODIFY cents INT",
+        "ALTER TABLE orders MODIFY id INT",
+        "ALTER TABLE orders CHANGE COLUMN cents `CENTS` INT",
+        "ALTER TABLE orders CONVERT TO CHARACTER SET latin1",
+        "ALTER TABLE orders COMMENT 'x', CONVERT TO CHARACTER SET latin1",
+        "SET sql_mode = 'NO_BACKSLASH_ESCAPES'; PREPARE s FROM 'ALTER TABLE orders COMMENT ''\\'',"
+            + " DROP cents, ADD cents INT'; SET sql_mode = ''; EXECUTE s",
+      })
+  void copiesAgainAfter(String script) throws Exception {
+    Follower follower = followOrders("");
+    server.executeSql(script);
+    assertCopyRepairs(follower, "SELECT id, cents FROM shop.orders");
+  }
+
   @Test
-  void stopsIfGeneratedColumnMayBeRecomputed() throws Exception {
+  void copiesAgainIfCharacterSetChangedAfterPrepare() throws Exception {
+    server.executeSql("CREATE TABLE café (%s); INSERT INTO café VALUES (1, 1)".formatted(COLUMNS));
+    Follower follower = new Follower(server, "café", COLUMNS).copyTable();
+    server.executeSql("PREPARE s FROM 'TRUNCATE café'; SET NAMES latin1; EXECUTE s");
+    assertCopyRepairs(follower, "SELECT id, cents FROM shop.café");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t ADD CHECK (id > 0)",
+        "ALTER TABLE t PARTITION BY HASH (id)",
+        "ALTER TABLE t MODIFY placed_at DATETIME",
+        "ALTER TABLE t ALGORITHM = INPLACE, ALGORITHM = COPY, FORCE",
+        "CREATE UNIQUE INDEX j ON shop.t (placed_at) ALGORITHM = COPY",
+        "DROP INDEX i ON t ALGORITHM COPY",
+        "SET old_alter_table = ON; OPTIMIZE TABLE other, t",
+      })
+  void copiesAgainIfRebuildRecomputesGeneratedColumn(String script) throws Exception {
+    Follower follower = followLocalDays();
+    server.executeSql(script);
+    assertCopyRepairs(follower, "SELECT id, day FROM shop.t");
+    assertThat(follower.listRows()).containsExactly("1|2027-01-01");
+  }
+
+  @Test
+  void keepsGeneratedColumnThroughDdlInPlace() throws Exception {
+    Follower follower = followLocalDays();
     server.executeSql(
-        "CREATE TABLE t (id BIGINT PRIMARY KEY, price DECIMAL(9,2), cents BIGINT AS (price * 100)"
-            + " STORED)");
-    Follower follower = new Follower(server, "t", COLUMNS).copyTable();
-    server.executeSql("INSERT INTO t (id, price) VALUES (1, 1.25)");
-    assertThat(follower.assertStreamEqualsCopy()).containsExactly("1|125");
-    server.executeSql("ALTER TABLE t MODIFY price DECIMAL(9,1)");
-    follower.assertStreamStops("generated columns");
+        """
+        ALTER TABLE t ADD n INT, ALGORITHM = INSTANT; ALTER TABLE t FORCE, ALGORITHM = INPLACE;
+        CREATE INDEX j ON t (n) ALGORITHM INPLACE; CREATE INDEX j ON other (cents); OPTIMIZE TABLE other\
+        """);
+    assertThat(follower.assertStreamEqualsCopy()).containsExactly("1|2027-01-02");
+  }
+
+  @Test
+  void copiesAgainIfRebuildZeroesInvalidDate() throws Exception {
+    server.executeSql(
+        """
+        SET sql_mode = 'ALLOW_INVALID_DATES'; CREATE TABLE t (id INT PRIMARY KEY, day DATE);
+        INSERT INTO t VALUES (1, '2027-02-31')\
+        """);
+    Follower follower =
+        new Follower(server, "t", "id BIGINT NOT NULL PRIMARY KEY, day VARCHAR").copyTable();
+    server.executeSql("SET sql_mode = 'NO_ZERO_DATE'; ALTER TABLE t ADD CHECK (id > 0)");
+    assertCopyRepairs(follower, "SELECT id, day FROM shop.t");
+    assertThat(follower.listRows()).containsExactly("1|0000-00-00");
+  }
+
+  /** MySQL logs the undone DELETE exactly like a committed one, so its own replicas differ too. */
+  @Test
+  @ExpectedFailure("could not find")
+  void ignoresRowsOfFailedFunctionThatCreatedTemporaryTable() throws Exception {
+    Follower follower = followOrders("");
+    server.executeSql(
+        """
+        CREATE FUNCTION f() RETURNS INT DETERMINISTIC BEGIN DELETE FROM orders WHERE id = 1;\
+        CREATE TEMPORARY TABLE x (n INT);INSERT INTO orders (id) VALUES (2);RETURN 1;END\
+        """);
+    try (MySqlConnection connection = server.openAdminConnection()) {
+      connection.executeSql("BEGIN");
+      connection.executeSql("UPDATE shop.orders SET cents = 7");
+      assertThatThrownBy(() -> connection.executeSql("SELECT shop.f()"))
+          .isInstanceOf(ServerException.class);
+      connection.executeSql("COMMIT");
+    }
+    follower.catchUp();
+    assertThat(follower.listRows()).containsExactly("1|7", "2|7", "3|7");
   }
 
   /** The event of one row exceeds a packet, and so does the compressed transaction. */
@@ -210,5 +289,21 @@ final class MySqlStatementsTest extends SharedServerTest {
             insert.formatted(1000, "''"),
             "ROLLBACK TO b; DELETE FROM t WHERE id = 2; COMMIT"));
     assertThat(follower.assertStreamEqualsCopy()).hasSize(900);
+  }
+
+  /** The stored day is that of a session whose time zone is ahead of the server's. */
+  private Follower followLocalDays() throws Exception {
+    server.executeSql(
+        """
+        %s; CREATE TABLE t (id INT PRIMARY KEY, placed_at TIMESTAMP, day DATE AS (DATE(placed_at)) STORED, INDEX i (day));
+        SET time_zone = '+09:00'; INSERT INTO t (id, placed_at) VALUES (1, '2027-01-02 01:00')\
+        """
+            .formatted(OTHER_TABLES));
+    return new Follower(server, "t", "id BIGINT NOT NULL PRIMARY KEY, day DATE").copyTable();
+  }
+
+  private void assertCopyRepairs(Follower follower, String query) throws Exception {
+    assertThatThrownBy(follower::catchUp).isInstanceOf(CopyRequiredException.class);
+    assertThat(follower.copyTable().assertStreamEqualsCopy()).isEqualTo(server.queryRows(query));
   }
 }

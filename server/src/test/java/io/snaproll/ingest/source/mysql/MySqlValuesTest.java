@@ -132,12 +132,14 @@ final class MySqlValuesTest extends SharedServerTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"latin1", "latin2", "cp1251", "greek", "gbk", "big5", "euckr", "cp932", "utf16le"})
+      strings = {
+        "latin1", "latin2", "cp1251", "greek", "gbk", "big5", "euckr", "cp932", "utf16le", "utf32"
+      })
   void decodesTextLikeServer(String characterSet) throws Exception {
     assertTextEqualsServer(
         "VARCHAR(99) CHARSET " + characterSet,
         () -> {
-          StringBuilder text = new StringBuilder();
+          StringBuilder text = new StringBuilder("\uFEFF".repeat(random.nextInt(3)));
           for (int base : List.of(0x80, 0x380, 0x2000, 0x3040, 0x4E00, 0xAC00)) {
             random.ints(8, base, base + 0x140).forEach(text::appendCodePoint);
           }
