@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
  * A copy and a transaction whose rows exceed the heap of the node that reads them. That node is
  * killed while it writes each. {@code -Dsource.rows} sets the size.
  */
-@Order(3)
+@Order(1)
 final class LargeSourceTest {
   private static final long ROW_COUNT = Long.getLong("source.rows", 400_000);
   private static final Duration TIMEOUT = Duration.ofSeconds(60 + ROW_COUNT / 5_000);
