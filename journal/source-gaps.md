@@ -23,6 +23,29 @@ Only a copy into tables without events skips the disk.
 - **That a copy can delete what the database lacks.** With `dropped_partitions = 'keep'`, an automatic copy after `ADD COLUMN` would have deleted the kept history. Such a copy stops and asks.
 - **That an added column needs no gap.** Until it is copied, it is NULL where the database has values. Its gap hides only views that are newer than the column, so dashboards keep their figures.
 
+- **That a dropped source can close its gap.** That showed a part of the first copy for good, and a part of any write after a drop and create in one change, followed by a drop.
+  Refusing every such drop would leave an operator unable to release the slot. Each table now keeps an *abandoned* gap, which only a complete copy ends.
+- **That only a source with a position can find kept rows.** Adding a table means dropping and creating the source, and the new one deleted them silently. Only a first copy that has already written a part may delete.
+
+## A daily tag in a gap
+
+| option | verdict |
+| --- | --- |
+| Tag the snapshot before the gap, or wait for its end | Moves the close of every other table, without bound if the source is down. Not built. |
+| Start no large write near midnight | A write has no bounded duration. Not built. |
+| Tag the end of the gap too, and read that for the source's tables | Chosen. Parts are written only after the database has committed them, so the end of the gap is a state from before midnight. |
+
+A copy that starts again reads a later state, so the gap records the first part of the write that ends it, and only tags after that part get a companion.
+A request is redirected only if all its views read nothing but the source's tables. SQL reads its first view at the tag and the others at that answer's snapshot, so it passes all its views along.
+
+## Why a plain read in a gap still gets 503
+
+The snapshot before the gap stays retained for a minute, and `snapshot=S` reads it. Choosing it automatically was judged by reading, and not built:
+
+- Any read of another view during the gap raises the session's `min_snapshot` past it. The dashboard and every SQL session send that token, so the users with mixed pages would still get 503.
+- A mixed page would show other tables up to 10 s stale although they are current.
+- The inline reader, the coordinator, forwarding and the scan cache each choose the newest snapshot, and share answers on that assumption. All four would need an upper bound.
+
 ## Bounded state
 
 A past tag can name any snapshot, so a gap is never forgotten. Beyond 64, the oldest neighbours are merged, unless that would hide a retained, pinned or tagged snapshot.
@@ -32,3 +55,4 @@ A merged gap refuses some snapshots that were right, and never shows one that wa
 
 `SourceFaultTest` draws the buffer and commit sizes from its seed, and reads every snapshot; 40 seeds passed. Without the replay above, 2 of its 6 default seeds fail, and 2 without the gap of a part.
 `LargeSourceTest` copies and then updates 400,000 rows of 1 KB through nodes with 256 MB of heap, and kills the owner in the middle of each.
+`SourceConcurrencyTest` reads two joins at every snapshot of a large transaction, during which the ingest and merge nodes are killed.

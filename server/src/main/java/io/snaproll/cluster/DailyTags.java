@@ -9,6 +9,7 @@ import io.snaproll.lake.LakeState;
 import io.snaproll.lake.LogEntry;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.SnapshotTimeline;
+import io.snaproll.lake.SourceGap;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -29,6 +30,9 @@ import java.util.regex.Pattern;
  *
  * <p>A gap in the commit times may turn out to be a wrong clock, so it never displaces a tag, and
  * all its tags count as one later. A correction renames the tags that were premature.
+ *
+ * <p>A tag that falls between the parts of a source's copy or transaction gets a <em>companion</em>
+ * at the snapshot that completes them, which is deleted with it.
  */
 final class DailyTags {
   private static final String PREFIX = "daily-";
@@ -56,6 +60,32 @@ final class DailyTags {
 
   /** Returns the commands for the next entry of {@code state}. A correction blocks on the store. */
   List<Command> listCommands(LakeState state, LogEntry entry) throws IOException {
+    List<Command> commands = new ArrayList<>(listDailyCommands(state, entry));
+    List<SourceGap> gaps = state.getSources().gaps();
+    long latestId = state.getLatest().id();
+    if (!commands.isEmpty() || gaps.stream().anyMatch(gap -> gap.endSnapshotId() == latestId)) {
+      for (Hold tag : listDailyTags(state)) {
+        boolean isDeleted = commands.contains(new Command.DeleteTag(tag.name()));
+        commands.addAll(listCompanionCommands(gaps, tag, isDeleted, latestId));
+      }
+    }
+    return commands;
+  }
+
+  /** A companion is created in the first entry after its snapshot, which cannot have expired. */
+  private static List<Command> listCompanionCommands(
+      List<SourceGap> gaps, Hold tag, boolean isDeleted, long latestId) {
+    return gaps.stream()
+        .filter(gap -> gap.endsWithStateBefore(tag.snapshotId()))
+        .filter(gap -> isDeleted || gap.endSnapshotId() == latestId)
+        .map(gap -> gap.formatCompanionName(tag.name()))
+        .distinct()
+        .<Command>map(
+            name -> isDeleted ? new Command.DeleteTag(name) : new Command.CreateTag(name, latestId))
+        .toList();
+  }
+
+  private List<Command> listDailyCommands(LakeState state, LogEntry entry) throws IOException {
     Snapshot latest = state.getLatest();
     if (retainedCount > 0 && CommitTimes.isCorrection(latest, entry)) {
       CommitTimes corrected = state.getCommitTimes().addEntry(latest, entry);

@@ -1,5 +1,6 @@
 package io.snaproll.lake;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.RowText;
 import io.snaproll.schema.Table;
@@ -9,14 +10,28 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values to remove: some columns of every event of some keys.
  *
  * @param keys the text of each key's columns
+ * @param maxVersion for a source's table, the last version to erase; later ones equal the database
  */
-public record Erasure(int tableId, List<Integer> columnIndexes, List<List<String>> keys) {
+public record Erasure(
+    int tableId,
+    List<Integer> columnIndexes,
+    List<List<String>> keys,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long maxVersion) {
   public static final int MAX_KEY_COUNT = 10_000;
+
+  public Erasure(int tableId, List<Integer> columnIndexes, List<List<String>> keys) {
+    this(tableId, columnIndexes, keys, null);
+  }
+
+  public Erasure limitVersion(long version) {
+    return new Erasure(tableId, columnIndexes, keys, version);
+  }
 
   public boolean isReadBy(View view) {
     return columnIndexes.stream().anyMatch(index -> view.readsColumn(tableId, index));
@@ -34,6 +49,13 @@ public record Erasure(int tableId, List<Integer> columnIndexes, List<List<String
   /** Applies an erasure to rows. */
   public record Mask(Erasure erasure, Set<List<Object>> keys) {
     public boolean matches(RowBatch rows, int rowIndex) {
+      Long maxVersion = erasure.maxVersion;
+      return matchesKey(rows, rowIndex)
+          && (maxVersion == null
+              || rows.getLong(rows.table().versionColumnIndex(), rowIndex) <= maxVersion);
+    }
+
+    public boolean matchesKey(RowBatch rows, int rowIndex) {
       return rows.table().id() == erasure.tableId
           && !rows.isDeleted(rowIndex)
           && keys.contains(extractKey(rows, rowIndex));

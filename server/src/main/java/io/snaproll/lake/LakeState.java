@@ -427,6 +427,11 @@ public final class LakeState {
     if (refusal != null && change.baseVersion() == version) {
       return refusal;
     }
+    // The erasure would remove values from the rows that the new source copies.
+    if (getErasures().rewritesData()
+        && sourceRules.addsWriter(change.sources(), getErasures().last().tableId())) {
+      return erasureRules.createConflict();
+    }
     Outcome outcome =
         schemaChanges.change(change, entry.snapshotId(), rules.maxSchemaChangeCount());
     if (schemaChanges.getHistory().changes().size() > version) {

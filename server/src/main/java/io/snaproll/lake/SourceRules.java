@@ -12,7 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +53,8 @@ final class SourceRules {
   }
 
   /**
-   * Refuses to drop a source that has written a part of a transaction or resync, which the drop
-   * would reveal, unless other sources take over its tables.
+   * Refuses to drop a source that has written a part of a transaction or resync, which would leave
+   * its tables unreadable, unless other sources take them over.
    */
   Outcome.@Nullable Refused findDropRefusal(SourceTables.@Nullable Change change) {
     List<Integer> followedIds =
@@ -65,7 +65,7 @@ final class SourceRules {
       if (state.phase() != Phase.DROPPING
           && state.progress().position() != null
           && !followedIds.containsAll(state.tables().tableIds())
-          && gaps.stream().anyMatch(gap -> isOpen(gap, state.tables()) && gap.firstViewId() == 0)) {
+          && hasWrittenPart(state)) {
         return new Outcome.Refused(
             ErrorCode.CONFLICT,
             "source %s has written only a part of a transaction or copy; drop it once its views answer, or create another source for its tables in the same change"
@@ -75,15 +75,23 @@ final class SourceRules {
     return null;
   }
 
+  /** Returns whether {@code change} creates a source for {@code tableId}. */
+  boolean addsWriter(SourceTables.@Nullable Change change, int tableId) {
+    return change != null
+        && change.sources().stream()
+            .anyMatch(
+                tables ->
+                    tables.tableIds().contains(tableId)
+                        && !statesById.containsKey(tables.sourceId()));
+  }
+
   /** {@code change} is null if the new schema has no source. */
   void changeSchema(SourceTables.@Nullable Change change, LogEntry entry) {
     List<SourceTables> declared = change == null ? List.of() : change.sources();
     for (SourceState state : List.copyOf(statesById.values())) {
       if (state.phase() != Phase.DROPPING
           && declared.stream().noneMatch(tables -> tables.sourceId().equals(state.sourceId()))) {
-        Health health = state.health().update(null, 0, entry.logTimeMillis());
-        putState(state.changePhase(Phase.DROPPING).withHealth(health));
-        closeGaps(state.tables(), entry.snapshotId());
+        dropSource(state, entry);
       }
     }
     for (SourceTables tables : declared) {
@@ -136,6 +144,8 @@ final class SourceRules {
     long version = Math.max(last.version(), commit.version());
     if (commit.position() == null) {
       openGap(state.tables(), entryId, 0);
+      updateOpenGaps(
+          state.tables(), gap -> gap.withFirstPart(Math.min(gap.firstPartSnapshotId(), entryId)));
       putState(
           new SourceState(
               state.tables(),
@@ -152,7 +162,7 @@ final class SourceRules {
               state.verification()));
       return;
     }
-    closeGaps(state.tables(), entryId);
+    updateOpenGaps(state.tables(), gap -> gap.withEnd(entryId));
     long copyId = state.phase() == Phase.COPYING ? entryId : last.copySnapshotId();
     putState(
         new SourceState(
@@ -186,6 +196,10 @@ final class SourceRules {
           ErrorCode.CONFLICT,
           "source %s is %s, and only a streaming one can be verified"
               .formatted(state.tables().name(), state.hasStopped() ? "stopped" : "copying"));
+    }
+    if (command.step() instanceof SourceStep.Acquire && state.phase() == Phase.COPYING) {
+      // The new copy reads a later state of the database than the earlier parts have.
+      updateOpenGaps(state.tables(), gap -> gap.withFirstPart(SourceGap.NO_PART));
     }
     if (command.step() instanceof SourceStep.FinishCleanup && state.phase() == Phase.DROPPING) {
       statesById.remove(state.sourceId());
@@ -267,46 +281,61 @@ final class SourceRules {
     statesById.put(state.sourceId(), state);
   }
 
-  private void openGap(SourceTables tables, long entryId, int firstViewId) {
-    if (gaps.stream().noneMatch(gap -> isOpen(gap, tables) && gap.firstViewId() <= firstViewId)) {
-      gaps.add(
-          new SourceGap(tables.name(), tables.tableIds(), entryId, SourceGap.OPEN, firstViewId));
+  /** The tables are readable again only if they are as a position, or another writer, left them. */
+  private void dropSource(SourceState state, LogEntry entry) {
+    long entryId = entry.snapshotId();
+    boolean hasPart = hasWrittenPart(state);
+    SourceTables tables = state.tables();
+    putState(
+        state
+            .changePhase(Phase.DROPPING)
+            .withHealth(state.health().update(null, 0, entry.logTimeMillis())));
+    updateOpenGaps(
+        tables,
+        gap ->
+            hasPart || gap.kind() == SourceGap.Kind.OWNED
+                ? gap.withFirstPart(SourceGap.NO_PART).withEnd(entryId)
+                : gap);
+    if (hasPart) {
+      tables
+          .tableIds()
+          .forEach(id -> gaps.add(SourceGap.createAbandoned(tables.name(), id, entryId)));
     }
   }
 
-  private void closeGaps(SourceTables tables, long entryId) {
-    gaps.replaceAll(
-        gap ->
-            isOpen(gap, tables)
-                ? new SourceGap(
-                    gap.sourceName(),
-                    gap.tableIds(),
-                    gap.firstSnapshotId(),
-                    entryId,
-                    gap.firstViewId())
-                : gap);
+  private boolean hasWrittenPart(SourceState state) {
+    long commitId = state.progress().snapshotId();
+    return commitId > 0
+        && gaps.stream()
+            .anyMatch(gap -> isOpen(gap, state.tables()) && gap.firstSnapshotId() <= commitId);
+  }
+
+  private void openGap(SourceTables tables, long entryId, int firstViewId) {
+    if (gaps.stream()
+        .noneMatch(
+            gap ->
+                isOpen(gap, tables)
+                    && gap.kind() == SourceGap.Kind.OWNED
+                    && gap.firstViewId() <= firstViewId)) {
+      gaps.add(SourceGap.createOwned(tables, entryId, firstViewId));
+    }
+  }
+
+  private void updateOpenGaps(SourceTables tables, UnaryOperator<SourceGap> update) {
+    gaps.replaceAll(gap -> isOpen(gap, tables) ? update.apply(gap) : gap);
     gaps.removeIf(gap -> gap.firstSnapshotId() == gap.endSnapshotId());
   }
 
+  /** A table has one source at a time, and an abandoned gap has one table. */
   private static boolean isOpen(SourceGap gap, SourceTables tables) {
-    return !gap.hasEnded() && gap.sourceName().equals(tables.name());
+    return !gap.hasEnded() && tables.tableIds().containsAll(gap.tableIds());
   }
 
   /** A merged gap covers no snapshot that is retained or held, so only a past tag can notice it. */
   private void mergeExpiredGaps(Retention retention) {
     int index = 0;
     while (gaps.size() > MAX_GAP_COUNT && index + 1 < gaps.size()) {
-      SourceGap first = gaps.get(index);
-      SourceGap second = gaps.get(index + 1);
-      SourceGap merged =
-          new SourceGap(
-              second.sourceName(),
-              Stream.concat(first.tableIds().stream(), second.tableIds().stream())
-                  .distinct()
-                  .toList(),
-              first.firstSnapshotId(),
-              Math.max(first.endSnapshotId(), second.endSnapshotId()),
-              Math.min(first.firstViewId(), second.firstViewId()));
+      SourceGap merged = gaps.get(index).mergeWith(gaps.get(index + 1));
       if (merged.endSnapshotId() > retention.oldestSnapshotId()
           || Iterables.any(
               Iterables.concat(retention.pins(), retention.tags()),

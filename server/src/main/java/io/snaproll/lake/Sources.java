@@ -38,10 +38,12 @@ public record Sources(List<SourceState> states, List<SourceGap> gaps) {
   /** Returns why clients cannot write to {@code table}, or null if they can. */
   public @Nullable String findWriteRefusal(Table table) {
     SourceState writer = findWriter(table.id());
-    return writer == null
-        ? null
-        : "table %s follows source %s, which is its only writer; change the rows in the database, or DROP SOURCE"
-            .formatted(table, writer.tables().name());
+    if (writer != null) {
+      return "table %s follows source %s, which is its only writer; change the rows in the database, or DROP SOURCE"
+          .formatted(table, writer.tables().name());
+    }
+    SourceGap gap = gaps.isEmpty() ? null : findTableGap(table.id(), Long.MAX_VALUE);
+    return gap == null ? null : gap.describeRefusal("table " + table);
   }
 
   public @Nullable SourceGap findGap(View view, long snapshotId) {
@@ -50,6 +52,21 @@ public record Sources(List<SourceState> states, List<SourceGap> gaps) {
 
   public @Nullable SourceGap findTableGap(int tableId, long snapshotId) {
     return findGap(List.of(tableId), Integer.MAX_VALUE, snapshotId);
+  }
+
+  /**
+   * Returns the gap at whose end {@code views} have a state that their database had before {@code
+   * snapshotId}. It is null if one of them reads a table of another writer, which has gone on.
+   */
+  public @Nullable SourceGap findCompletingGap(List<View> views, long snapshotId) {
+    for (SourceGap gap : gaps) {
+      if (gap.endsWithStateBefore(snapshotId)
+          && !views.isEmpty()
+          && views.stream().allMatch(view -> gap.tableIds().containsAll(listTableIds(view)))) {
+        return gap;
+      }
+    }
+    return null;
   }
 
   /** Returns the first snapshot after all ended gaps of {@code view}, or 0. */

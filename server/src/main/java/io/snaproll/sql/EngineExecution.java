@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.snaproll.query.coordinate.Answer;
 import io.snaproll.query.format.QueryResult;
 import io.snaproll.query.plan.Query;
@@ -51,7 +52,8 @@ final class EngineExecution {
 
     QueryBuilder startQuery(View view);
 
-    CompletableFuture<Answer> read(List<Query> queries, ReadOptions options);
+    /** {@code allViews} are those that the statement reads at the same snapshot. */
+    CompletableFuture<Answer> read(List<Query> queries, List<View> allViews, ReadOptions options);
 
     /** Is called on the request's executor, once the first read has chosen the snapshot. */
     void handleSnapshot(long snapshotId);
@@ -228,8 +230,9 @@ final class EngineExecution {
             .thenComposeAsync(
                 _ ->
                     scans.isEmpty()
-                        ? reader.read(List.of(), options)
-                        : readView(scans.getFirst(), options),
+                        ? reader.read(List.of(), List.of(), options)
+                        : readView(
+                            scans.getFirst(), Lists.transform(scans, ViewScan::view), options),
                 executor)
             .thenApplyAsync(
                 first -> {
@@ -250,6 +253,7 @@ final class EngineExecution {
               first ->
                   readView(
                           scan,
+                          List.of(),
                           new ReadOptions(
                               0,
                               OptionalLong.of(first.snapshotId()),
@@ -262,10 +266,11 @@ final class EngineExecution {
     return result;
   }
 
-  private CompletableFuture<Answer> readView(ViewScan scan, ReadOptions options) {
+  private CompletableFuture<Answer> readView(
+      ViewScan scan, List<View> allViews, ReadOptions options) {
     Query query = scan.buildQuery(() -> reader.startQuery(scan.view()), frame, options);
     return reader
-        .read(List.of(query), query.options())
+        .read(List.of(query), allViews, query.options())
         .thenApply(
             answer -> {
               inputs.addAll(answer.results());

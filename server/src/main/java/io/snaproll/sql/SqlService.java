@@ -416,8 +416,10 @@ public final class SqlService {
       }
 
       @Override
-      public CompletableFuture<Answer> read(List<Query> queries, ReadOptions options) {
-        return serve.read(queries, options, request.executor(), context, snapshotListener);
+      public CompletableFuture<Answer> read(
+          List<Query> queries, List<View> allViews, ReadOptions options) {
+        return serve.readPart(
+            queries, allViews, options, request.executor(), context, snapshotListener);
       }
 
       @Override

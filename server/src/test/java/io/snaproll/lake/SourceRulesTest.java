@@ -3,6 +3,7 @@ package io.snaproll.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.common.Json;
+import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +61,17 @@ final class SourceRulesTest {
     assertThat(partIds).allMatch(id -> sources.findTableGap(0, id) != null);
     assertThat(taggedIds).allMatch(id -> sources.findTableGap(0, id) == null);
     assertThat(sources.findTableGap(0, state.getLatest().id())).isNull();
+  }
+
+  @Test
+  void erasedTableGetsNoNewSourceUntilItIsRewritten() {
+    Schema base = catalog.getVersions().getLatest();
+    apply(new Command.StartErasure(new Erasure(0, List.of(), List.of(List.of("1"))), 0));
+    String ddl = "DROP SOURCE shop; CREATE SOURCE shop FROM MYSQL CONNECTION db FOR TABLES (t)";
+
+    assertThat(apply(Command.ChangeSchema.create(base, SchemaDefinition.capture(base, ddl), 1)))
+        .asString()
+        .contains("erasure 1 is running");
   }
 
   private static SourceCommit createCommit(

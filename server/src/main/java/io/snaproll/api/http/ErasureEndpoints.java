@@ -38,11 +38,12 @@ final class ErasureEndpoints {
 
   private final Cluster cluster;
 
-  /** Fails with the refusal of an erasure that would change the current rows of a source. */
-  private final Function<Command.StartErasure, CompletableFuture<Void>> sourceCheck;
+  /** Refuses or limits an erasure, so that it changes no current row of a source. */
+  private final Function<Command.StartErasure, CompletableFuture<Command.StartErasure>> sourceCheck;
 
   ErasureEndpoints(
-      Cluster cluster, Function<Command.StartErasure, CompletableFuture<Void>> sourceCheck) {
+      Cluster cluster,
+      Function<Command.StartErasure, CompletableFuture<Command.StartErasure>> sourceCheck) {
     this.sourceCheck = sourceCheck;
     this.cluster = cluster;
   }
@@ -67,7 +68,7 @@ final class ErasureEndpoints {
     var command = new Command.StartErasure(erasure, versions.getLatest().version(), partIds);
     return sourceCheck
         .apply(command)
-        .thenCompose(_ -> Proposals.propose(cluster.proposer(), baseSnapshotId, command))
+        .thenCompose(checked -> Proposals.propose(cluster.proposer(), baseSnapshotId, checked))
         .thenApply(_ -> getProgress());
   }
 

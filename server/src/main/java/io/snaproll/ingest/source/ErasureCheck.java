@@ -19,34 +19,47 @@ import org.jspecify.annotations.Nullable;
  * Lets an erasure of a source's table change only history: the current rows, which equal the
  * database's, must already lack the values. Otherwise the table would differ from the database, and
  * the next update or copy would bring a value back.
+ *
+ * <p>The source goes on meanwhile. Its versions only grow, so the erasure is limited to those that
+ * were checked, and a value that the database writes later stays.
  */
 public record ErasureCheck(SourceLake lake) {
   private static final int MAX_OPEN_LOOKUP_COUNT = 64;
 
-  /** Returns a future that fails with the refusal of {@code command}, if there is one. */
-  public CompletableFuture<Void> checkErasure(Command.StartErasure command) {
+  /** Returns the command to propose, or fails with the refusal of {@code command}. */
+  public CompletableFuture<Command.StartErasure> checkErasure(Command.StartErasure command) {
     Erasure erasure = command.erasure();
-    long snapshotId = lake.getState().getLatest().id();
-    Sources sources = lake.getState().getSources();
-    SourceState source = sources.findWriter(erasure.tableId());
-    CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
-    if (source == null) {
-      return result;
+    if (lake.getState().getSources().findWriter(erasure.tableId()) == null) {
+      return CompletableFuture.completedFuture(command);
     }
     Table table = lake.getSchemas().getLatest().tables().get(erasure.tableId());
-    String sourceName = source.tables().name();
-    if (source.phase() != SourceState.Phase.STREAMING
-        || sources.findTableGap(table.id(), snapshotId) != null) {
-      throw new RequestException(
-          ErrorCode.CONFLICT,
-          "table %s may lack rows of source %s; erase once it streams"
-              .formatted(table, sourceName));
-    }
     if (!command.partIds().isEmpty()) {
       throw RequestException.invalid(
-          "table %s follows source %s, so one erasure takes at most %,d keys; select fewer rows"
-              .formatted(table, sourceName, Erasure.MAX_KEY_COUNT));
+          "table %s follows a source, so one erasure takes at most %,d keys; select fewer rows"
+              .formatted(table, Erasure.MAX_KEY_COUNT));
     }
+    // A lookup may read a later version than it asked for. So the first pass shows that the old
+    // values end before the limit, and the second that no row up to the limit has a new one.
+    return checkRows(erasure, table)
+        .thenCompose(_ -> checkRows(erasure, table))
+        .thenApply(
+            version ->
+                new Command.StartErasure(erasure.limitVersion(version), command.schemaVersion()));
+  }
+
+  /** Returns the version of the source before the first lookup. */
+  private CompletableFuture<Long> checkRows(Erasure erasure, Table table) {
+    Sources sources = lake.getState().getSources();
+    SourceState source = sources.findWriter(table.id());
+    if (source == null
+        || source.phase() != SourceState.Phase.STREAMING
+        || sources.findTableGap(table.id(), Long.MAX_VALUE) != null) {
+      throw new RequestException(
+          ErrorCode.CONFLICT,
+          "table %s may lack rows of its source; erase once it streams".formatted(table));
+    }
+    long snapshotId = source.progress().snapshotId();
+    CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
     for (List<List<String>> keys : Lists.partition(erasure.keys(), MAX_OPEN_LOOKUP_COUNT)) {
       result =
           result.thenCompose(
@@ -56,7 +69,7 @@ public record ErasureCheck(SourceLake lake) {
                           .map(key -> checkRow(erasure, table, key, snapshotId))
                           .toArray(CompletableFuture<?>[]::new)));
     }
-    return result;
+    return result.thenApply(_ -> source.progress().version());
   }
 
   private CompletableFuture<Void> checkRow(

@@ -48,11 +48,19 @@ record SourceCopy(SourceTask task, SourceConnector connector) {
     SourceState state = task.claimedState();
     if (state.claim().absentRows() == AbsentRows.DEFAULT
         && task.settings().droppedPartitionPolicy() == DroppedPartitionPolicy.KEEP
-        && state.progress().position() != null) {
+        && !isRestartOfFirstCopy(state.progress())) {
       throw new SourceStoppedException(
           "the database lacks %s, and a copy cannot tell a deleted row from one of a dropped partition; choose with `source resync --absent-rows delete` or `keep`"
               .formatted(task.createCodec().describeKey(key)));
     }
     return state.claim().absentRows() != AbsentRows.KEEP;
+  }
+
+  /**
+   * Even a new source may find rows that an earlier one kept. But it writes a part only once it has
+   * found none, so a row that is absent afterwards was removed during its first copy.
+   */
+  private static boolean isRestartOfFirstCopy(SourceState.Progress progress) {
+    return progress.position() == null && progress.snapshotId() > 0;
   }
 }

@@ -16,6 +16,7 @@ import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,6 +133,32 @@ final class ReadableViews {
             options.csv());
   }
 
+  /**
+   * Returns {@code options} with the companion of its tag, if that tag is in a gap and the
+   * companion has the same state of the database for all {@code requestViews}.
+   */
+  ReadOptions resolveTag(List<View> requestViews, ReadOptions options) {
+    Hold tag = options.tag().map(cluster.state()::findTag).orElse(null);
+    if (tag == null) {
+      return options;
+    }
+    SourceGap gap = cluster.state().getSources().findCompletingGap(requestViews, tag.snapshotId());
+    Hold companion = gap == null ? null : findCompanion(gap, tag);
+    return companion == null
+        ? options
+        : new ReadOptions(
+            options.minSnapshot(),
+            options.snapshot(),
+            Optional.of(companion.name()),
+            options.maxStalenessMillis(),
+            options.csv());
+  }
+
+  private @Nullable Hold findCompanion(SourceGap gap, Hold tag) {
+    Hold companion = cluster.state().findTag(gap.formatCompanionName(tag.name()));
+    return companion != null && companion.snapshotId() == gap.endSnapshotId() ? companion : null;
+  }
+
   private boolean lacksLease(Query query) {
     return query.requiresGrant() && cluster.grantLease().isExpired();
   }
@@ -172,7 +199,15 @@ final class ReadableViews {
     }
     // A retry reads a later snapshot, unless a pin or a tag fixes this one.
     boolean isFinal = gap.hasEnded() && cluster.state().isHeld(snapshotId);
-    return new RequestException(
-        isFinal ? ErrorCode.NOT_FOUND : ErrorCode.UNAVAILABLE, gap.describeRefusal("view=" + view));
+    if (!isFinal) {
+      return RequestException.unavailable(gap.describeRefusal("view=" + view));
+    }
+    String remedy =
+        cluster.state().getRetention().tags().stream()
+            .filter(tag -> tag.snapshotId() == snapshotId && findCompanion(gap, tag) != null)
+            .map(tag -> ", such as tag=" + gap.formatCompanionName(tag.name()))
+            .findAny()
+            .orElse("");
+    return new RequestException(ErrorCode.NOT_FOUND, gap.describeRefusal("view=" + view) + remedy);
   }
 }

@@ -1,5 +1,6 @@
 package io.snaproll.query.coordinate;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.snaproll.access.Caller;
 import io.snaproll.access.Permission;
@@ -149,12 +150,30 @@ public final class ServeService {
       Executor executor,
       RequestContext context,
       LongConsumer snapshotListener) {
+    return readPart(
+        queries,
+        Lists.transform(queries, Query::view),
+        options,
+        executor,
+        context,
+        snapshotListener);
+  }
+
+  /** Like {@link #read}, for a part of a request that reads {@code requestViews} in all. */
+  public CompletableFuture<Answer> readPart(
+      List<Query> queries,
+      List<View> requestViews,
+      ReadOptions options,
+      Executor executor,
+      RequestContext context,
+      LongConsumer snapshotListener) {
     Supplier<CompletableFuture<Answer>> reader =
         () -> {
-          Answer inline = tryReadInline(queries, options);
+          ReadOptions resolved = views.resolveTag(requestViews, options);
+          Answer inline = tryReadInline(queries, resolved);
           return inline != null
               ? retain(inline)
-              : readOrExport(queries, options, executor, context, snapshotListener);
+              : readOrExport(queries, resolved, executor, context, snapshotListener);
         };
     // A tag can be deleted and created again, so only the end of the log tells its snapshot.
     return options.tag().isPresent()
@@ -199,7 +218,12 @@ public final class ServeService {
     }
     Export.Reader reader =
         (query, partOptions, partContext) ->
-            readCoordinated(List.of(query), partOptions, executor, partContext, snapshotListener);
+            readCoordinated(
+                List.of(query),
+                partOptions.tag().isPresent() ? options : partOptions,
+                executor,
+                partContext,
+                snapshotListener);
     return new Export(
             queries.getFirst(),
             reader,

@@ -19,7 +19,7 @@ public final class ErasureRequests {
         .syncOrFail()
         .thenCompose(
             _ ->
-                new ErasureEndpoints(cluster, _ -> CompletableFuture.completedFuture(null))
+                new ErasureEndpoints(cluster, CompletableFuture::completedFuture)
                     .startErasure(request))
         .thenAccept(_ -> {});
   }

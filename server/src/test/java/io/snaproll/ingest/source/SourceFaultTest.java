@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Random transactions under takeovers, resyncs, lost connections and commits of unknown outcome.
@@ -32,6 +34,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class SourceFaultTest {
   private static final int TRANSACTION_COUNT = 150;
   private static final int KEY_COUNT = 120;
+  private static final String JOINS_DDL =
+      """
+      CREATE MATERIALIZED VIEW inner_join AS
+      SELECT a.id, SUM(a.amount) AS left_amount, SUM(b.amount) AS right_amount
+      FROM t0 a JOIN t1 b ON b.id = a.id GROUP BY 1;
+      CREATE MATERIALIZED VIEW mixed_join AS
+      SELECT a.id, SUM(a.amount) AS left_amount, SUM(b.amount) AS right_amount
+      FROM t2 a JOIN t1 b ON b.id = a.id GROUP BY 1;
+      """;
 
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("source.seeds", 6));
@@ -44,7 +55,7 @@ final class SourceFaultTest {
     Random random = new Random(seed);
     SourceLimits limits =
         new SourceLimits(300L << random.nextInt(8), 8 + random.nextInt(60), 1 + random.nextInt(4));
-    try (var fixture = new SourceFixture(directory, SourceFixture.SOURCE_DDL, limits)) {
+    try (var fixture = new SourceFixture(directory, JOINS_DDL + SourceFixture.SOURCE_DDL, limits)) {
       FakeDatabase database = fixture.database;
       commitTransaction(database, random, KEY_COUNT);
       injectFaults(fixture, new Random(seed));
@@ -54,6 +65,10 @@ final class SourceFaultTest {
         long snapshotId = fixture.getLatestId();
         if (random.nextInt(3) == 0) {
           waitUntil(() -> fixture.getLatestId() > snapshotId, SourceFixture.TIMEOUT);
+        }
+        if (i % 5 == 0) {
+          fixture.commitOrdinaryRows(
+              "{\"id\":%d,\"version\":%d,\"amount\":%d}\n".formatted(i % 35, i, i));
         }
         switch (random.nextInt(60)) {
           case 0, 1, 2, 3 -> fixture.startOwner();
@@ -103,9 +118,27 @@ final class SourceFaultTest {
             .as("snapshot %d equals no later state of the database", snapshotId)
             .isLessThanOrEqualTo(database.countTransactions());
       }
-      assertThat(fixture.queryView("v2", snapshotId)).as("the view of another table").isPresent();
+      Optional<JsonNode> ordinaryRows = fixture.queryView("v2", snapshotId);
+      assertThat(ordinaryRows).as("the view of another table").isPresent();
+      assertThat(fixture.queryView("inner_join", snapshotId).map(JsonNode::toString))
+          .isEqualTo(
+              fixture.queryView("v0", snapshotId).map(left -> joinRows(left, rows.orElseThrow())));
+      assertThat(fixture.queryView("mixed_join", snapshotId).map(JsonNode::toString))
+          .isEqualTo(rows.map(right -> joinRows(ordinaryRows.orElseThrow(), right)));
     }
     assertThat(refusedCount).isBetween(1, (int) lastId - 1);
+  }
+
+  /** Returns the JSON of the join of a view's groups with table 1. */
+  private static String joinRows(JsonNode leftGroups, Map<RowKey, Row> rows) {
+    StringJoiner joined = new StringJoiner(",", "[", "]");
+    for (JsonNode left : leftGroups) {
+      Row right = rows.get(new RowKey(1, left.get(0).asLong()));
+      if (right != null) {
+        joined.add("[%s,%s,%d]".formatted(left.get(0), left.get(2), right.amount()));
+      }
+    }
+    return joined.toString();
   }
 
   /** Table 0 has a deferrable key and old values in its log, and table 1 has neither. */

@@ -11,6 +11,8 @@ import io.snaproll.access.Caller;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.Json;
 import io.snaproll.common.RequestException;
+import io.snaproll.ingest.parse.EventFormat;
+import io.snaproll.ingest.parse.EventParser;
 import io.snaproll.ingest.source.FakeDatabase.Row;
 import io.snaproll.ingest.source.FakeDatabase.RowKey;
 import io.snaproll.lake.Command;
@@ -26,7 +28,12 @@ import io.snaproll.query.coordinate.Answer;
 import io.snaproll.query.coordinate.ServeService;
 import io.snaproll.query.plan.Query;
 import io.snaproll.runtime.RequestContext;
+import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,8 +47,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -147,6 +156,10 @@ final class SourceFixture implements AutoCloseable {
     return lake.propose(new Command.UpdateSource(getState().sourceId(), step)).join();
   }
 
+  Outcome propose(Command command) {
+    return lake.propose(command).join();
+  }
+
   void changeSchema(String ddl) {
     assertThat(proposeChange(ddl)).isInstanceOf(Outcome.Applied.class);
   }
@@ -194,15 +207,45 @@ final class SourceFixture implements AutoCloseable {
     return Optional.of(rows);
   }
 
+  /** Commits JSON lines to t2, which follows no source. */
+  long commitOrdinaryRows(String lines) throws IOException {
+    Schema schema = lake.getSchemas().getLatest();
+    InputStream body = new ByteArrayInputStream(lines.getBytes(UTF_8));
+    List<RowBatch> batches =
+        new EventParser(schema).parse(body, EventFormat.JSON_LINES, schema.tables().get(2));
+    return node.getIngest().submit(batches, null, 0).join();
+  }
+
+  /** Lets {@code commitCount} more commits pass, and blocks all later ones for good. */
+  void blockAfterCommits(int commitCount, Runnable trigger) throws Exception {
+    AtomicInteger startedCount = new AtomicInteger();
+    AtomicInteger finishedCount = new AtomicInteger();
+    commitFault =
+        commit ->
+            startedCount.get() >= commitCount || startedCount.incrementAndGet() > commitCount
+                ? new CompletableFuture<>()
+                : commit.get().whenComplete((_, _) -> finishedCount.incrementAndGet());
+    trigger.run();
+    waitUntil(() -> finishedCount.get() == commitCount, TIMEOUT);
+  }
+
   Optional<JsonNode> queryView(String viewName, long snapshotId) throws Exception {
     testNode.waitUntilVisible(snapshotId);
+    return queryPage("snapshot=" + snapshotId, viewName);
+  }
+
+  /** Returns the rows of the first view, or nothing if the page is refused. */
+  Optional<JsonNode> queryPage(String selector, String... viewNames) {
     ServeService serve = node.getServe();
-    Query query = serve.parse(Caller.LOCAL, viewName + "?limit=100000&snapshot=" + snapshotId);
+    List<Query> page =
+        Stream.of(viewNames)
+            .map(name -> serve.parse(Caller.LOCAL, name + "?limit=100000&" + selector))
+            .toList();
     try (RequestContext context = testNode.createContext()) {
       Answer answer =
-          CompletableFuture.completedFuture(List.of(query))
+          CompletableFuture.completedFuture(page)
               .thenComposeAsync(
-                  queries -> serve.read(queries, query.options(), readExecutor, context),
+                  queries -> serve.read(queries, page.getFirst().options(), readExecutor, context),
                   readExecutor)
               .join();
       ByteBuf json = Unpooled.buffer();

@@ -25,13 +25,18 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** The life of a source, from its creation over existing rows to its removal. */
 final class SourceTest {
   private static final SourceLimits LIMITS = new SourceLimits(1 << 20, 20, 2);
+  private static final String KEEPING_DDL = SOURCE_DDL + " WITH (dropped_partitions = 'keep')";
 
   @TempDir private Path directory;
 
@@ -180,7 +185,7 @@ final class SourceTest {
 
   @Test
   void copyDeletesNoKeptRowUnlessTheOperatorChoosesThat() throws Exception {
-    try (var fixture = startStreaming(SOURCE_DDL + " WITH (dropped_partitions = 'keep')")) {
+    try (var fixture = startStreaming(KEEPING_DDL)) {
       Map<RowKey, Row> allRows = fixture.database.getRows();
       fixture.database.commit(List.of(), Map.of());
       assertThat(verifySource(fixture).keptRowCount()).isEqualTo(10);
@@ -212,6 +217,105 @@ final class SourceTest {
       fixture.waitUntilEqual();
       assertThat(check.checkErasure(command)).succeedsWithin(TIMEOUT);
     }
+  }
+
+  @Test
+  void partOfAFirstCopyStaysHiddenAfterDropsUntilAnotherSourceCompletesIt() throws Exception {
+    try (var fixture = new SourceFixture(directory, SOURCE_DDL, LIMITS)) {
+      fixture.database.putRows(createRows(0, 200, 1));
+      fixture.blockAfterCommits(2, fixture::startOwner);
+      fixture.changeSchema("DROP SOURCE shop");
+      assertThat(fixture.readRows(fixture.getLatestId())).isEmpty();
+      assertThatThrownBy(() -> fixture.testNode.commitLines("{\"id\":1,\"version\":9}\n"))
+          .hasMessageContaining("source shop was dropped after a part");
+
+      fixture.changeSchema(SOURCE_DDL);
+      fixture.changeSchema("DROP SOURCE shop");
+      assertThat(fixture.readRows(fixture.getLatestId())).isEmpty();
+
+      waitUntil(() -> fixture.node.getCluster().state().getSources().states().isEmpty(), TIMEOUT);
+      fixture.commitFault = Supplier::get;
+      fixture.changeSchema(SOURCE_DDL);
+      fixture.waitUntilEqual();
+    }
+  }
+
+  @Test
+  void sourceThatWroteNothingLeavesItsTablesReadable() throws Exception {
+    try (var fixture = new SourceFixture(directory, SOURCE_DDL, LIMITS)) {
+      fixture.changeSchema("DROP SOURCE shop");
+      assertThat(fixture.readRows(fixture.getLatestId())).contains(Map.of());
+    }
+  }
+
+  @Test
+  void dailyTagInALargeTransactionAnswersWithAllOfIt() throws Exception {
+    try (var fixture = startStreaming(SOURCE_DDL)) {
+      fixture.blockAfterCommits(3, () -> fixture.database.putRows(createRows(0, 200, 2)));
+      fixture.propose(new Command.CreateTag("daily-2027-01-05", null));
+      fixture.database.putRows(createRows(0, 1, 3));
+      fixture.commitOrdinaryRows("{\"id\":1,\"version\":1,\"amount\":7}\n");
+      finishWithNextOwner(fixture);
+
+      JsonNode rows = fixture.queryPage("tag=daily-2027-01-05", "v0", "v1").orElseThrow();
+      assertThat(rows).hasSize(200).allMatch(row -> row.get(2).asLong() == 2);
+      assertThat(fixture.queryPage("tag=daily-2027-01-05", "v2").orElseThrow()).isEmpty();
+      assertThat(fixture.queryPage("tag=daily-2027-01-05", "v0", "v2")).isEmpty();
+      assertThat(fixture.queryPage("tag=daily-2027-01-05.shop", "v2", "v0").orElseThrow())
+          .hasSize(1);
+    }
+  }
+
+  @Test
+  void dailyTagNeverAnswersWithACopyThatBeganAfterIt() throws Exception {
+    try (var fixture = new SourceFixture(directory, SOURCE_DDL, LIMITS)) {
+      fixture.database.putRows(createRows(0, 200, 1));
+      fixture.blockAfterCommits(2, fixture::startOwner);
+      fixture.propose(new Command.CreateTag("daily-2027-01-05", null));
+      fixture.database.putRows(createRows(0, 200, 2));
+      finishWithNextOwner(fixture);
+
+      assertThat(fixture.queryPage("tag=daily-2027-01-05", "v0")).isEmpty();
+      assertThat(fixture.node.getCluster().state().getRetention().tags()).hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"ALTER TABLE t0 ADD COLUMN extra BIGINT", "DROP SOURCE shop; " + KEEPING_DDL})
+  void schemaChangeDeletesNoKeptRow(String ddl) throws Exception {
+    try (var fixture = startStreaming(KEEPING_DDL)) {
+      Map<RowKey, Row> allRows = fixture.database.getRows();
+      fixture.database.commit(List.of(), Map.of());
+      // The fake has one set of slots, which the cleanup of a dropped source would share.
+      fixture.database.slotGenerations.clear();
+      fixture.changeSchema(ddl);
+
+      assertThat(fixture.waitUntilStopped()).contains("--absent-rows");
+      fixture.proposeStep(new SourceStep.RequestResync(AbsentRows.KEEP));
+      waitUntil(() -> fixture.getStatus().state().equals("streaming"), TIMEOUT);
+      assertThat(fixture.readRows(fixture.getLatestId())).contains(allRows);
+    }
+  }
+
+  @Test
+  void restartedFirstCopyNeedsNoOperatorAlthoughItKeepsPartitions() throws Exception {
+    try (var fixture = new SourceFixture(directory, KEEPING_DDL, LIMITS)) {
+      fixture.database.putRows(createRows(0, 200, 1));
+      fixture.blockAfterCommits(2, fixture::startOwner);
+      fixture.database.commit(List.of(), Map.of());
+      finishWithNextOwner(fixture);
+    }
+  }
+
+  private static void finishWithNextOwner(SourceFixture fixture) throws Exception {
+    long epoch = fixture.getState().claim().epoch();
+    fixture.commitFault =
+        commit ->
+            fixture.getState().claim().epoch() > epoch ? commit.get() : new CompletableFuture<>();
+    fixture.startOwner();
+    fixture.waitUntilEqual();
+    fixture.propose(new Command.Barrier());
   }
 
   private SourceFixture startStreaming(String ddl) throws Exception {

@@ -82,7 +82,7 @@ public record LegacyDebeziumState(
             .asObject();
     List<String> key =
         RowText.listKeyNames(table).stream().map(name -> formatValue(json.path(name))).toList();
-    if (!mask.matches(RowText.parseKey(table, key), 0)) {
+    if (!mask.matchesKey(RowText.parseKey(table, key), 0)) {
       return row;
     }
     for (int columnIndex : mask.erasure().columnIndexes()) {
