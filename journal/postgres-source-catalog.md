@@ -57,10 +57,23 @@ The stream holds back until a marker that was written after the snapshot. A new 
 | The copy read by name, and a statement resolves names in the current catalog, not in its snapshot. Rotating a partition's name during a copy lost its rows. | Each task locks the relation, and compares the OID and the column numbers before and after. |
 | Under `keep`, a partition that moved to another mapped table went on feeding the first. | It stops the source. |
 | A type that was changed and changed back without a rewrite | The Relation message's types are compared. |
-| An enum label that was added, used, renamed and added again between two checks | A label that is newer than a transaction that used its name causes a copy. |
-| A name that moved to the next column and back, behind a dropped column | The message has no column numbers, so its indexes are checked. A column that was dropped before the slot's `catalog_xmin` no longer widens their range. |
+
+## Names that were changed and changed back
+
+The log has no column numbers and no label OIDs. Two fixes tried to infer them, and a second test defeated both in six cases.
+
+| option | verdict |
+| --- | --- |
+| Check each column's index against a range | Insufficient. A generated column, or a `DROP COLUMN` in the same transaction, widened the range enough to admit a neighbor. |
+| Copy if a label's `xmin` follows the transaction that used its name | Wrong. Transaction ids are not in commit order, and one transaction can use a label and rename it. |
+| Copy at each new version of a mapped column or each new label | Right, but `SET DEFAULT` would cost a copy, and under `keep` a decision. |
+| Copy while a version is newer than the slot's `catalog_xmin` | Rejected unbuilt: another slot can hold that back for a new slot too, so the copy would repeat. |
+| Prove the name, or else copy | **Chosen.** |
+
+Each rename replaces a catalog row, and the digest records an LSN after the last such change. A later transaction knew the present names. In an earlier one, a column's name is proved if
+only one index is possible for it, and a label's if it is the only new one of its type. Anything else causes a copy, whose digest starts without that LSN.
 
 ## What remains
 
 A filled table that is attached and detached between two checks, without a change of its rows, leaves nothing in the catalog or the log. `PostgresCatalogTest` has it as an expected failure.
-The index check is still ambiguous while the slot's `catalog_xmin` has not passed a `DROP COLUMN`.
+Only an event trigger could report it. Before PostgreSQL 18, a `DROP EXPRESSION` shifts the indexes unnoticed, and could hide a swap of names in the same interval.

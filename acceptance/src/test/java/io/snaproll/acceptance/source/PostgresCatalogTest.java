@@ -4,6 +4,7 @@ import static io.snaproll.acceptance.harness.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import com.google.common.base.Splitter;
 import io.snaproll.acceptance.source.PostgresFixture.Table;
 import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
@@ -51,6 +52,10 @@ final class PostgresCatalogTest {
       INSERT INTO @_c SELECT id, 10 FROM generate_series(200, 204) id;
       ALTER TABLE @ ATTACH PARTITION @_c FOR VALUES FROM (200) TO (300)
       """;
+  private static final String UPDATE_UNDER_SWAPPED_NAME =
+      "ALTER TABLE @ RENAME c TO old; ALTER TABLE @ RENAME x TO c; UPDATE @ SET old = 5;";
+  private static final String RESTORE_NAMES =
+      "ALTER TABLE @ RENAME c TO x; ALTER TABLE @ RENAME old TO c";
 
   @AutoClose private static PostgresFixture fixture;
   @AutoClose private Table table;
@@ -226,22 +231,42 @@ final class PostgresCatalogTest {
     assertThat(table.readLakeRows()).as("rows of the partition").contains("200,10,null");
   }
 
-  /** These statements cannot share a transaction, so an open DDL holds the node's check back. */
-  @Test
-  void copiesAgainWhenLabelWasRenamedAndItsNameReused() throws SQLException {
+  /** A slash ends a transaction. An open DDL holds the node's check back until after the last. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        ALTER TYPE @_status ADD VALUE 'c' / INSERT INTO @ VALUES (1, 1, 'c') /
+        ALTER TYPE @_status RENAME VALUE 'c' TO 'd' / ALTER TYPE @_status ADD VALUE 'c'
+        """,
+        """
+        ALTER TYPE @_status ADD VALUE 'c' / INSERT INTO @ VALUES (1, 1, 'c');
+        ALTER TYPE @_status RENAME VALUE 'c' TO 'd'; ALTER TYPE @_status ADD VALUE 'c'
+        """
+      })
+  void copiesAgainWhenLabelWasRenamedAndItsNameReused(String transactions) throws SQLException {
     createSource("");
     try (Connection connection = fixture.database.openConnection();
         Statement statement = connection.createStatement()) {
       connection.setAutoCommit(false);
       statement.execute(
           "ALTER PUBLICATION %s SET (publish = 'insert')".formatted(table.fetchSlotName()));
-      table.executeSql("ALTER TYPE @_status ADD VALUE 'c'");
-      table.executeSql("INSERT INTO @ VALUES (1, 1, 'c')");
-      table.executeSql("ALTER TYPE @_status RENAME VALUE 'c' TO 'd'");
-      table.executeSql("ALTER TYPE @_status ADD VALUE 'c'");
+      Splitter.on('/').split(transactions).forEach(table::executeSql);
       connection.rollback();
     }
     table.waitUntilEqual();
+  }
+
+  @Test
+  void usesNewLabelsWithoutCopyOnceItHasSeenThem() {
+    createSource("");
+    String slotName = table.fetchSlotName();
+    table.executeSql(
+        "ALTER TYPE @_status ADD VALUE 'c'; ALTER TYPE @_status ADD VALUE 'd'" + LAST_INSERT);
+    table.waitUntilEqual();
+    table.executeSql("INSERT INTO @ VALUES (1, 1, 'c'), (2, 1, 'd')");
+    table.waitUntilEqual();
+    assertThat(table.fetchSlotName()).isEqualTo(slotName);
   }
 
   @ParameterizedTest
@@ -273,6 +298,40 @@ final class PostgresCatalogTest {
         "ALTER TABLE @ %s; UPDATE @ SET id = 2; ALTER TABLE @ %s".formatted(change, undo));
     table.assertStops(expectedError);
     assertThat(table.readLakeRows()).containsExactly("1,-1");
+  }
+
+  /** The index of {@code c} in the log must not be taken for that of its neighbor {@code x}. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "g bigint GENERATED ALWAYS AS (id) STORED, x integer, c integer",
+        "g bigint GENERATED ALWAYS AS (id) VIRTUAL, c integer, x integer"
+      })
+  void stopsAfterNameSwapBehindGeneratedColumn(String columns) {
+    createSourceWithColumns(columns);
+    table.executeSql(UPDATE_UNDER_SWAPPED_NAME + RESTORE_NAMES);
+    table.assertStops("renamed");
+    assertThat(table.readLakeRows()).containsExactly("1,-1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesAgainAfterNameSwapWithDroppedColumn(boolean dropsFirst) {
+    createSourceWithColumns(
+        dropsFirst ? "d integer, c integer, x integer" : "x integer, c integer");
+    table.executeSql(
+        dropsFirst
+            ? "ALTER TABLE @ DROP d;" + UPDATE_UNDER_SWAPPED_NAME + RESTORE_NAMES
+            : UPDATE_UNDER_SWAPPED_NAME + "ALTER TABLE @ DROP c; ALTER TABLE @ RENAME old TO c");
+    table.waitUntilEqual();
+  }
+
+  private void createSourceWithColumns(String columns) {
+    table =
+        fixture.createTable(
+            "CREATE TABLE @ (id bigint PRIMARY KEY, %s); INSERT INTO @ (id, c, x) VALUES (1, -1, 7)"
+                .formatted(columns));
+    table.createSource("id BIGINT NOT NULL PRIMARY KEY, c BIGINT");
   }
 
   @Test

@@ -134,10 +134,12 @@ public final class PostgresDatabase extends SourceDatabase {
     return "jdbc:postgresql://127.0.0.1:%d/postgres?user=postgres".formatted(port);
   }
 
+  /** The connector must override the options of this URL. */
   @Override
   String formatConnectionFile(int port) {
-    return "url=jdbc:postgresql://127.0.0.1:%d/postgres\nuser=snaproll\npassword=\n"
-        .formatted(port);
+    String options = "ApplicationName=shop&prepareThreshold=-1&preferQueryMode=extended";
+    return "url=jdbc:postgresql://127.0.0.1:%d/postgres?%s\nuser=snaproll\npassword=\n"
+        .formatted(port, options);
   }
 
   @Override

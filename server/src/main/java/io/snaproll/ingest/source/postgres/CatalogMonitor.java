@@ -1,5 +1,8 @@
 package io.snaproll.ingest.source.postgres;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.snaproll.ingest.source.CopyRequiredException;
 import io.snaproll.ingest.source.SourceStoppedException;
@@ -21,6 +24,10 @@ import java.util.Set;
  * stream. One is used only if it sees every transaction read, and no running transaction is
  * replacing a row that the decoding depends on. Any other DDL that it does not see still holds its
  * table's lock, so no transaction read depends on it, and it can be ordered after them all.
+ *
+ * <p>The log identifies columns and enum labels by name only. A name is <em>ambiguous</em> if
+ * another column or label could have had it. That is harmless in a transaction after the table's
+ * {@link TableDigest#alteredLsn}, which knew the present names. In an earlier one it causes a copy.
  */
 final class CatalogMonitor {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
@@ -31,10 +38,13 @@ final class CatalogMonitor {
   private final Set<Integer> invisibleIds = new HashSet<>();
   private final Set<Integer> finishedWriterIds = new HashSet<>();
 
-  /** The labels that the log had since the last check, each with the first transaction's id. */
-  private final Map<UsedLabel, Integer> usedLabels = new HashMap<>();
+  /** The labels that the log had since the last check, each with the LSN of the first commit. */
+  private final Map<UsedLabel, Long> usedLabels = new HashMap<>();
 
-  private int lastTransactionId;
+  /** Likewise the OIDs of the tables that had an ambiguous column name. */
+  private final Map<Integer, Long> ambiguousTables = new HashMap<>();
+
+  private long lastCommitLsn;
   private Catalog catalog;
   private Position position;
 
@@ -51,16 +61,21 @@ final class CatalogMonitor {
     position = startPosition.advance(startPosition.commit(), catalog, policy);
   }
 
-  void addTransaction(int transactionId) {
-    lastTransactionId = transactionId;
-    if (!catalog.visibility().isVisible(transactionId)) {
-      invisibleIds.add(transactionId);
+  void addTransaction(Position.Commit commit) {
+    lastCommitLsn = commit.lsn();
+    if (!catalog.visibility().isVisible(commit.transactionId())) {
+      invisibleIds.add(commit.transactionId());
     }
+  }
+
+  /** Records that the last added transaction has an ambiguous column name of {@code table}. */
+  void addAmbiguousTable(Catalog.Table table) {
+    ambiguousTables.putIfAbsent(table.oid(), lastCommitLsn);
   }
 
   /** Records a value of the last added transaction. */
   void addLabel(UsedLabel label) {
-    usedLabels.putIfAbsent(label, lastTransactionId);
+    usedLabels.putIfAbsent(label, lastCommitLsn);
   }
 
   /** Returns the table to which a relation of the log belongs or belonged. */
@@ -82,24 +97,36 @@ final class CatalogMonitor {
     if (!newLeaves.isEmpty()) {
       throw PartitionCopy.createRestart(newLeaves.getFirst());
     }
-    checkLabels(current);
+    checkNames(current, newPosition);
     catalog = current;
     position = newPosition;
     return position;
   }
 
-  /** The digest misses a label that was both added and renamed since the last check. */
-  private void checkLabels(Catalog current) {
-    for (Catalog.Table table : current.tables()) {
+  /** The digest misses names that were changed and changed back, or given to new labels. */
+  private void checkNames(Catalog current, Position newPosition) {
+    for (int i = 0; i < current.tables().size(); i++) {
+      Catalog.Table table = current.tables().get(i);
+      long ambiguousLsn = ambiguousTables.getOrDefault(table.oid(), Long.MAX_VALUE);
+      List<Catalog.Label> newLabels =
+          table
+              .labels()
+              .subList(position.tables().get(i).settledLabelCount(), table.labels().size());
+      Multiset<Integer> typeOids =
+          HashMultiset.create(Lists.transform(newLabels, Catalog.Label::typeOid));
       for (Catalog.Label label : table.labels()) {
-        Integer userId = usedLabels.remove(new UsedLabel(label.typeOid(), label.text()));
-        if (userId != null && current.visibility().isNewer(label.version(), userId)) {
-          throw new CopyRequiredException(
-              "the enum label '%s' is newer than a transaction that used its name"
-                  .formatted(label.text()));
+        Long usedLsn = usedLabels.remove(new UsedLabel(label.typeOid(), label.text()));
+        if (usedLsn != null && typeOids.count(label.typeOid()) > 1 && newLabels.contains(label)) {
+          ambiguousLsn = Math.min(ambiguousLsn, usedLsn);
         }
       }
+      if (ambiguousLsn < newPosition.tables().get(i).alteredLsn()) {
+        throw new CopyRequiredException(
+            "the log does not show which column or enum label of %s had a name before it was altered"
+                .formatted(table.mapping()));
+      }
     }
+    ambiguousTables.clear();
     if (!usedLabels.isEmpty()) {
       throw new SourceStoppedException(
           "the enum label '%s' was renamed, which the log does not show"

@@ -161,7 +161,7 @@ final class LogicalStream implements ChangeStream {
   /** Reads the rest of {@link #nextCommit}. The rows of the repeated transaction are skipped. */
   private void readChanges(ChangeSink sink) throws IOException, SQLException {
     Commit commit = requireNonNull(nextCommit);
-    monitor.addTransaction(commit.transactionId());
+    monitor.addTransaction(commit);
     while (true) {
       ByteBuffer message = receiver.pollMessage(Long.MAX_VALUE);
       if (message == null || message.get(0) == WalReceiver.KEEPALIVE) {
@@ -216,9 +216,9 @@ final class LogicalStream implements ChangeStream {
 
   private void readRelation(ByteBuffer message) {
     int oid = message.getInt();
-    if (!message.equals(relationMessages.put(oid, message))) {
-      decoders.remove(oid);
-    }
+    relationMessages.put(oid, message);
+    // An equal message can describe other columns.
+    decoders.remove(oid);
   }
 
   private void readLogicalMessage(ByteBuffer message, ChangeSink sink)
@@ -240,8 +240,11 @@ final class LogicalStream implements ChangeStream {
       if (message == null) {
         throw new IOException("no Relation message for OID " + Integer.toUnsignedString(oid));
       }
-      decoder = new RelationDecoder(monitor.findTable(oid), message.duplicate(), monitor::addLabel);
-      decoder.checkColumnOrder(session, oid, slotName);
+      Catalog.Table table = monitor.findTable(oid);
+      decoder = new RelationDecoder(table, message.duplicate(), monitor::addLabel);
+      if (!decoder.checkColumnOrder(session, oid, slotName)) {
+        monitor.addAmbiguousTable(table);
+      }
       decoder.checkColumnTypes(session);
       decoders.put(oid, decoder);
     }

@@ -26,16 +26,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class RelationDecoder {
   /**
-   * For each column, the range of its index in a Relation message of the slot. The message may have
-   * generated columns, and columns that were dropped since the slot's oldest transaction.
+   * For each column, the highest and the lowest index that it can have in a Relation message of the
+   * slot. They differ by the columns that were dropped since the slot's oldest transaction. The
+   * first parameter is the kind of generated column that the server publishes.
    */
   private static final String COLUMN_INDEX_SQL =
       """
       SELECT attname,
-        count(*) FILTER (WHERE NOT attisdropped OR age(a.xmin) BETWEEN 0 AND age(catalog_xmin))
-          OVER earlier,
-        count(*) FILTER (WHERE NOT attisdropped AND attgenerated = '') OVER earlier
-      FROM pg_attribute a, pg_replication_slots
+        count(*) FILTER (WHERE is_published
+          OR (attisdropped AND age(a.xmin) BETWEEN 0 AND age(catalog_xmin))) OVER earlier,
+        count(*) FILTER (WHERE is_published) OVER earlier
+      FROM pg_attribute a, pg_replication_slots,
+        LATERAL (SELECT NOT attisdropped AND attgenerated::text IN ('', ?)) AS p (is_published)
       WHERE attrelid = ?::oid AND attnum > 0 AND slot_name = ?
       WINDOW earlier AS (ORDER BY attnum ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
       """;
@@ -106,17 +108,28 @@ final class RelationDecoder {
     return new String(message.array(), message.arrayOffset() + start, length, UTF_8);
   }
 
-  /** Throws if the message used a mapped name for another column than the one that has it now. */
-  void checkColumnOrder(Session session, int relationOid, String slotName) throws SQLException {
+  /**
+   * Throws if the message used a mapped name for another column than the one that has it now.
+   *
+   * @return false if the indexes cannot decide that for some column
+   */
+  boolean checkColumnOrder(Session session, int relationOid, String slotName) throws SQLException {
+    String generatedKind =
+        session.getServerVersion() >= CatalogReader.GENERATED_COLUMNS_VERSION ? "s" : "";
     Set<String> movedNames = new HashSet<>();
+    int provenCount = 0;
     for (Row row :
-        session.queryRows(COLUMN_INDEX_SQL, Integer.toUnsignedString(relationOid), slotName)) {
+        session.queryRows(
+            COLUMN_INDEX_SQL, generatedKind, Integer.toUnsignedString(relationOid), slotName)) {
       for (int index = 0; index < columns.size(); index++) {
         Catalog.Column column = columns.get(index);
-        if (column != null
-            && column.name().equals(row.getText(0))
-            && (index > row.getInt(1) || index < row.getInt(2))) {
+        if (column == null || !column.name().equals(row.getText(0))) {
+          continue;
+        }
+        if (index > row.getInt(1) || index < row.getInt(2)) {
           movedNames.add(column.name());
+        } else if (row.getInt(1) == row.getInt(2)) {
+          provenCount++;
         }
       }
     }
@@ -124,6 +137,7 @@ final class RelationDecoder {
       throw TableDigest.createError(
           table, "columns %s were dropped or renamed".formatted(movedNames));
     }
+    return provenCount == table.columns().size();
   }
 
   /** Throws if a mapped column had another type, which needs no rewrite in some cases. */

@@ -43,28 +43,28 @@ final class Sessions implements AutoCloseable {
 
   /** {@code applicationName} lets a later reader find the session, and end it. */
   Session openSession(String applicationName) throws SQLException {
-    return connect(applicationName, new Properties());
+    return connect(applicationName, "");
   }
 
   Session openReplicationSession(String applicationName) throws SQLException {
-    Properties properties = new Properties();
-    PGProperty.REPLICATION.set(properties, "database");
-    PGProperty.PREFER_QUERY_MODE.set(properties, "simple");
-    return connect(applicationName, properties);
+    return connect(applicationName, "&replication=database&preferQueryMode=simple");
   }
 
-  private Session connect(String applicationName, Properties properties) throws SQLException {
+  /** The options that the connector needs go last in the URL, where they override the user's. */
+  private Session connect(String applicationName, String options) throws SQLException {
+    String url =
+        "%s%sApplicationName=%s&binaryTransfer=false&prepareThreshold=5&readOnly=false%s"
+            .formatted(
+                settings.url(), settings.url().contains("?") ? "&" : "?", applicationName, options);
+    Properties properties = new Properties();
     PGProperty.USER.set(properties, settings.user());
     PGProperty.PASSWORD.set(properties, settings.password());
-    PGProperty.APPLICATION_NAME.set(properties, applicationName);
     PGProperty.ASSUME_MIN_SERVER_VERSION.set(properties, "10");
     PGProperty.TARGET_SERVER_TYPE.set(properties, settings.url().contains(",") ? "primary" : "any");
     PGProperty.SOCKET_TIMEOUT.set(properties, TIMEOUT_SECONDS);
-    PGProperty.BINARY_TRANSFER.set(properties, false);
     Driver driver = new Driver();
     // The driver's own error for a malformed URL would show a password in it.
-    Connection connection =
-        driver.acceptsURL(settings.url()) ? driver.connect(settings.url(), properties) : null;
+    Connection connection = driver.acceptsURL(url) ? driver.connect(url, properties) : null;
     if (connection == null) {
       throw new SourceStoppedException(
           "the connection's url must have the form jdbc:postgresql://HOST:PORT/DATABASE");

@@ -24,6 +24,9 @@ import java.util.stream.Stream;
  * @param columnHash covers which column, of which type, each of the lake's columns follows
  * @param definitionHash covers the versions of those columns, which any ALTER COLUMN changes
  * @param labelHash covers the {@code labelCount} oldest enum labels, so that more can be added
+ * @param settledLabelCount of the oldest labels, which every unread transaction knows by their
+ *     present names
+ * @param alteredLsn an LSN after the last change of a mapped column or of the labels, or 0
  * @param departedLeaves partitions that have left the table, each with an LSN after its last change
  */
 record TableDigest(
@@ -34,16 +37,22 @@ record TableDigest(
     long definitionHash,
     int labelCount,
     long labelHash,
+    int settledLabelCount,
+    long alteredLsn,
     SortedMap<Integer, TableDigest.Leaf> leaves,
     SortedMap<Integer, Long> departedLeaves) {
 
   record Leaf(int fileNode, int attachmentHash) {}
 
   static TableDigest create(Catalog.Table table) {
-    return create(table, new TreeMap<>());
+    return create(table, table.labels().size(), 0, new TreeMap<>());
   }
 
-  private static TableDigest create(Catalog.Table table, SortedMap<Integer, Long> departedLeaves) {
+  private static TableDigest create(
+      Catalog.Table table,
+      int settledLabelCount,
+      long alteredLsn,
+      SortedMap<Integer, Long> departedLeaves) {
     SortedMap<Integer, Leaf> leaves = new TreeMap<>();
     table
         .leaves()
@@ -53,9 +62,11 @@ record TableDigest(
         table.keyConstraintOid(),
         table.columns().size(),
         hashValues(table.columns().stream().map(c -> List.of(c.index(), c.number(), c.typeOid()))),
-        hashValues(table.columns().stream().map(Catalog.Column::version)),
+        hashDefinitions(table),
         table.labels().size(),
         hashLabels(table, table.labels().size()),
+        settledLabelCount,
+        alteredLsn,
         leaves,
         departedLeaves);
   }
@@ -63,6 +74,10 @@ record TableDigest(
   static long hashValues(Stream<?> values) {
     String text = values.map(String::valueOf).collect(joining(";"));
     return Hashing.farmHashFingerprint64().hashString(text, UTF_8).asLong();
+  }
+
+  private static long hashDefinitions(Catalog.Table table) {
+    return hashValues(table.columns().stream().map(Catalog.Column::version));
   }
 
   private static long hashLabels(Catalog.Table table, int count) {
@@ -106,7 +121,11 @@ record TableDigest(
       Catalog.Table table, DroppedPartitionPolicy policy, long catalogLsn, long streamLsn) {
     SortedMap<Integer, Long> newDepartedLeaves = new TreeMap<>(departedLeaves);
     newDepartedLeaves.values().removeIf(lsn -> lsn <= streamLsn);
-    TableDigest digest = create(table, newDepartedLeaves);
+    boolean isAltered =
+        hashDefinitions(table) != definitionHash || table.labels().size() != labelCount;
+    long newAlteredLsn = isAltered ? catalogLsn : alteredLsn;
+    int newSettledCount = streamLsn >= newAlteredLsn ? labelCount : settledLabelCount;
+    TableDigest digest = create(table, newSettledCount, newAlteredLsn, newDepartedLeaves);
     requireSameDefinition(table, digest);
     for (Catalog.Leaf leaf : table.leaves().values()) {
       Leaf known = leaves.get(leaf.oid());
@@ -180,6 +199,8 @@ record TableDigest(
     output.writeLong(definitionHash);
     output.writeInt(labelCount);
     output.writeLong(labelHash);
+    output.writeInt(settledLabelCount);
+    output.writeLong(alteredLsn);
     output.writeInt(leaves.size());
     for (Map.Entry<Integer, Leaf> leaf : leaves.entrySet()) {
       output.writeInt(leaf.getKey());
@@ -200,6 +221,8 @@ record TableDigest(
             input.readInt(),
             input.readUnsignedShort(),
             input.readLong(),
+            input.readLong(),
+            input.readInt(),
             input.readLong(),
             input.readInt(),
             input.readLong(),

@@ -28,11 +28,6 @@ record Visibility(long endId, Set<Long> runningIds) {
     return endId + distance;
   }
 
-  /** Returns whether a row's {@code xmin}, which may have wrapped around, follows a recent id. */
-  boolean isNewer(int version, int recentTransactionId) {
-    return widenId(recentTransactionId) < widenId(version) && widenId(version) < endId;
-  }
-
   boolean isVisible(int committedTransactionId) {
     long id = widenId(committedTransactionId);
     return id < endId && !runningIds.contains(id);
