@@ -313,8 +313,9 @@ final class SchemaCompiler {
     if (plan != null && plan.isolatingDimensions().isEmpty()) {
       throw new SchemaException(
           ("view %s cannot be granted to sellers, because a row of one of its tables can reach the"
-                  + " groups of several. Each table must be joined on the seller's dimension, or on"
-                  + " the primary key of a table that is")
+                  + " groups of several. Join each table on the sellers' dimension, or on the"
+                  + " primary key of a table that is. Equate every column that has the dimension's"
+                  + " name with it, as in AND r.seller_id = o.seller_id")
               .formatted(view));
     }
     sellerViews.add(view);

@@ -165,6 +165,19 @@ class JoinPlanTest {
         .hasMessageContaining(expectedMessage);
   }
 
+  @Test
+  void grantsAJoinOnlyIfEveryColumnOfTheDimensionsNameIsEquated() {
+    String ddl =
+        TABLES.replace("fee DECIMAL(10,2)", "seller_id BIGINT")
+            + "CREATE MATERIALIZED VIEW v AS SELECT o.seller_id, COUNT(*) AS n FROM refunds r"
+            + " JOIN orders o ON o.order_id = r.order_id %s GROUP BY 1; GRANT SELECT ON v TO seller";
+
+    assertThatThrownBy(() -> SchemaDefinition.capture(ddl.formatted("")))
+        .hasMessageContaining("AND r.seller_id = o.seller_id");
+    assertThat(SchemaDefinition.capture(ddl.formatted("AND r.seller_id = o.seller_id")).compile().sellerViews())
+        .hasSize(1);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
