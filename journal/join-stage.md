@@ -41,3 +41,15 @@ Requests of ten rows reached no size boundary, so those seeds also draw `SizeThr
 | A removed row's page is not appended to its predecessor | A wrong answer |
 
 An operator bucket without input checkpoints every 4,096 snapshots, so it retains the change logs of up to twice as many.
+
+An independent generator compared 67 seeds with PostgreSQL 18 at every snapshot, on real processes, and found no difference. It found one hole in the limit of a group's text: dimensions such as `COALESCE(a.label, b.label)` repeat a table's text,
+and 300 of them stored a group of 19 MB. Each such text now has a share of the limit.
+
+At 87,000 events/s on three nodes of a machine at load average 50 to 75, in three alternating runs, with start and warm-up included:
+
+| views | send to visible, p50 | p99 | processor time for each event |
+| --- | --- | --- | --- |
+| Refunds joined to orders | 23, 337 and 25 ms | 338, 1,299 and 144 ms | 69, 62 and 66 µs |
+| One view of each table | 31, 29 and 23 ms | 85, 95 and 79 ms | 42, 43 and 40 µs |
+
+The second join run overlapped a build. The operators allocate for each row, and have not been tuned.

@@ -78,8 +78,9 @@ public final class Contribution {
   }
 
   /**
-   * Treats too much text as an overflow, which refuses an event and fails a backfill. The tables of
-   * {@code view} have equal shares of {@link #MAX_TEXT_BYTES}.
+   * Treats too much text as an overflow, which refuses an event and fails a backfill. A table's row
+   * has one of the view's equal shares of {@link #MAX_TEXT_BYTES}. A text that a join computes is
+   * no longer than such a row, so it has one too.
    *
    * @throws ArithmeticException if the text exceeds that share
    */
@@ -88,14 +89,14 @@ public final class Contribution {
     for (byte[] text : bytes) {
       textBytes += text.length;
     }
-    int tableCount = view.scans().size();
-    if (textBytes * tableCount > MAX_TEXT_BYTES) {
+    int shareCount = view.countTextShares();
+    if (textBytes * shareCount > MAX_TEXT_BYTES) {
       throw new ArithmeticException(
           "the text %s have %d bytes, above the limit of %d"
               .formatted(
-                  tableCount == 1 ? "dimensions of a group" : "values that a row adds to a join",
+                  shareCount == 1 ? "dimensions of a group" : "values that a row adds to a join",
                   textBytes,
-                  MAX_TEXT_BYTES / tableCount));
+                  MAX_TEXT_BYTES / shareCount));
     }
   }
 

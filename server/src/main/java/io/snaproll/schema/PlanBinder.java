@@ -1,6 +1,8 @@
 package io.snaproll.schema;
 
+import io.snaproll.schema.plan.Scalar;
 import io.snaproll.schema.plan.ViewPlan;
+import io.snaproll.schema.syntax.Expression;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +24,7 @@ final class PlanBinder {
   private final List<Join> joins = new ArrayList<>();
   private final Set<String> zoneNames = new HashSet<>();
   private boolean hasZoneColumn;
+  private int textShareCount;
 
   /** {@code tables} includes those that the plan scans. */
   PlanBinder(List<Table> tables, ZoneResolver zones, int ddlVersion) {
@@ -33,15 +36,15 @@ final class PlanBinder {
   View bindView(int id, String name, ViewPlan plan, String sql, Supplier<ViewFormula> formula) {
     Rows rows = bindSource(plan.source());
     ExpressionCompiler compiler = new ExpressionCompiler(rows.scope(), zones, ddlVersion);
+    AggregationCompiler outputs = new AggregationCompiler(compiler);
     Aggregation aggregation =
-        new AggregationCompiler(compiler)
-            .compileAggregation(
-                rows.table(),
-                plan.filter().expression(),
-                plan.outputs().stream()
-                    .map(out -> new ViewStatement.Output(out.value().expression(), out.name()))
-                    .toList());
-    addProjection(rows, aggregation.projection(), compiler);
+        outputs.compileAggregation(
+            rows.table(),
+            plan.filter().expression(),
+            plan.outputs().stream()
+                .map(out -> new ViewStatement.Output(out.value().expression(), out.name()))
+                .toList());
+    addProjection(rows, aggregation.projection(), outputs.dimensionNodes, compiler);
     View.Query query =
         new View.Query(
             sql,
@@ -50,7 +53,8 @@ final class PlanBinder {
             List.copyOf(scans),
             List.copyOf(joins),
             aggregation,
-            plan.isolatingDimensions());
+            plan.isolatingDimensions(),
+            textShareCount);
     return new View(id, name, query, plan.shardDimensionIndex(), plan.unitDimensionIndex(), true);
   }
 
@@ -93,6 +97,7 @@ final class PlanBinder {
             values,
             List.of(),
             arrangement),
+        input.columns().stream().map(Scalar::expression).toList(),
         compiler);
     return new ArrangedRows(
         arrangement,
@@ -104,11 +109,19 @@ final class PlanBinder {
             Set.of()));
   }
 
-  private void addProjection(Rows rows, Projection projection, ExpressionCompiler compiler) {
+  /** {@code nodes} are the expressions of the projection's columns. */
+  private void addProjection(
+      Rows rows, Projection projection, List<Expression> nodes, ExpressionCompiler compiler) {
     if (rows.inputs().isEmpty()) {
       scans.add(projection);
+      textShareCount++;
     } else {
       joins.add(new Join(rows.inputs().getFirst(), rows.inputs().getLast(), projection));
+      for (int i = 0; i < nodes.size(); i++) {
+        boolean isFirstCopy =
+            nodes.get(i) instanceof Expression.Slot && nodes.indexOf(nodes.get(i)) == i;
+        textShareCount += projection.columns().get(i).type().isVarchar() && !isFirstCopy ? 1 : 0;
+      }
     }
     zoneNames.addAll(compiler.getZoneUsage().names());
     hasZoneColumn |= compiler.getZoneUsage().hasColumn();

@@ -14,7 +14,8 @@ import java.util.TreeSet;
  * Proves that a dimension <em>isolates</em> a join: every row of every table reaches groups of only
  * one value of it, so the groups of one seller show nothing of another's rows. A table is
  * <em>owned</em> if the conditions equate one of its values with the dimension, or if its row names
- * the primary key of an owned table, as a refund names its order. A column that has the dimension's name claims its row for that value, so it must be equated with it. One thread uses it.
+ * the primary key of an owned table, as a refund names its order. A column that has the dimension's
+ * name claims its row for that value, so it must be equated with it. One thread uses it.
  */
 final class SellerIsolation {
   private final ViewStatement statement;

@@ -21,7 +21,11 @@ public final class View {
   /** The zones that a view names, and whether it takes one from a column. */
   public record ZoneUsage(Set<String> names, boolean hasColumn) {}
 
-  /** The compiled SELECT. */
+  /**
+   * The compiled SELECT.
+   *
+   * @param textShareCount its tables, and the texts that its joins compute or repeat
+   */
   record Query(
       String sql,
       Supplier<ViewFormula> formula,
@@ -29,7 +33,8 @@ public final class View {
       List<Projection> scans,
       List<Join> joins,
       Aggregation aggregation,
-      List<String> isolatingDimensions) {}
+      List<String> isolatingDimensions,
+      int textShareCount) {}
 
   private final int id;
   private final String name;
@@ -87,6 +92,10 @@ public final class View {
   /** Returns false if the view may have rows that precede {@link Contribution#checkTextSize}. */
   public boolean hasGroupLimit() {
     return hasGroupLimit;
+  }
+
+  int countTextShares() {
+    return query.textShareCount();
   }
 
   public ZoneUsage getZoneUsage() {

@@ -62,7 +62,8 @@ final class ViewCompiler {
             List.of(aggregation.projection()),
             List.of(),
             aggregation,
-            dimensions.stream().map(Column::name).toList());
+            dimensions.stream().map(Column::name).toList(),
+            1);
     return new View(
         id,
         name,

@@ -9,6 +9,8 @@ import io.snaproll.schema.syntax.Expression.Call;
 import io.snaproll.schema.syntax.Expression.Name;
 import io.snaproll.schema.syntax.Expression.Slot;
 import io.snaproll.schema.syntax.Operator;
+import io.snaproll.schema.syntax.SyntaxException;
+import io.snaproll.schema.syntax.Token;
 import io.snaproll.schema.syntax.TokenReader;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -38,6 +40,24 @@ record ViewStatement(
   /** Each further table is a stage of operator buckets. */
   private static final int MAX_TABLE_COUNT = 8;
 
+  /** By the word at which the parser stops, the feature of SQL that views lack. */
+  private static final Map<String, String> UNSUPPORTED_FEATURES =
+      Map.ofEntries(
+          Map.entry("avg", "AVG"),
+          Map.entry("min", "MIN"),
+          Map.entry("max", "MAX"),
+          Map.entry("distinct", "DISTINCT"),
+          Map.entry("having", "HAVING"),
+          Map.entry("select", "a subquery"),
+          Map.entry("exists", "a subquery"),
+          Map.entry("with", "WITH"),
+          Map.entry("union", "UNION"),
+          Map.entry("intersect", "INTERSECT"),
+          Map.entry("except", "EXCEPT"),
+          Map.entry("over", "a window function"),
+          Map.entry("row_number", "a window function"),
+          Map.entry("rank", "a window function"));
+
   /** The options, and the SELECT as written, without comments. */
   record Header(Map<String, String> options, String sql) {
     static Header parse(DdlReader reader) {
@@ -50,6 +70,21 @@ record ViewStatement(
   record Output(Expression expression, @Nullable String alias) {}
 
   static ViewStatement parse(DdlReader reader, List<Table> definedTables) {
+    try {
+      return parseClauses(reader, definedTables);
+    } catch (SyntaxException e) {
+      Token token = reader.tokens.peek();
+      String feature = UNSUPPORTED_FEATURES.get(token.text());
+      if (feature == null || token.kind() != Token.Kind.WORD) {
+        throw e;
+      }
+      throw new SchemaException(
+          "%s is not supported in a view, at %s"
+              .formatted(feature, ValueText.quote(e.getRemainingSql())));
+    }
+  }
+
+  private static ViewStatement parseClauses(DdlReader reader, List<Table> definedTables) {
     TokenReader tokens = reader.tokens;
     Supplier<Expression> parser = reader.expressions::parseExpression;
     Header header = Header.parse(reader);
@@ -95,6 +130,9 @@ record ViewStatement(
     private final TokenReader tokens;
     private final List<Table> definedTables;
 
+    /** JOIN binds tighter than a comma, so USING sees only the inputs from this one on. */
+    private int firstJoinedIndex;
+
     FromParser(DdlReader reader, List<Table> definedTables) {
       this.reader = reader;
       this.definedTables = definedTables;
@@ -104,7 +142,10 @@ record ViewStatement(
     void parseClause() {
       parseTable(false);
       while (true) {
-        if (tokens.accept(",") || tokens.acceptAll("cross", "join")) {
+        if (tokens.accept(",")) {
+          firstJoinedIndex = inputs.size();
+          parseTable(false);
+        } else if (tokens.acceptAll("cross", "join")) {
           parseTable(false);
         } else if (tokens.accept("join") || tokens.acceptAll("inner", "join")) {
           parseTable(true);
@@ -148,17 +189,20 @@ record ViewStatement(
 
     /** Returns the column's index in {@code table}. The earlier table's column stands for both. */
     private int addUsingCondition(String name, String qualifier, Table table) {
-      Scope left = new Scope(List.copyOf(inputs));
+      Scope left = new Scope(List.copyOf(inputs.subList(firstJoinedIndex, inputs.size())));
       Scope right = new Scope(List.of(Scope.Input.ofTable(qualifier, table, Set.of())));
       int leftIndex = left.resolveColumn(new Name(null, name));
       int rightIndex = right.resolveColumn(new Name(null, name));
-      if (!left.columns().get(leftIndex).type().equals(right.columns().get(rightIndex).type())
+      ColumnType leftType = left.columns().get(leftIndex).type();
+      ColumnType rightType = right.columns().get(rightIndex).type();
+      if (!(leftType.equals(rightType) || (leftType.isInteger() && rightType.isInteger()))
           || left.textTypes().get(leftIndex).isChar()
               != right.textTypes().get(rightIndex).isChar()) {
         throw new SchemaException(
             "the columns of USING (%s) have different types; use ON".formatted(name));
       }
-      String leftQualifier = inputs.get(left.findInputIndex(leftIndex)).qualifier();
+      String leftQualifier =
+          inputs.get(firstJoinedIndex + left.findInputIndex(leftIndex)).qualifier();
       conditions.add(
           new Call(
               Operator.EQUAL,

@@ -155,6 +155,10 @@ class JoinPlanTest {
           SUM(cents) | orders o JOIN refunds r USING (order_id)                          | is ambiguous; write o.cents or r.cents
           SUM(o.cents - r.cents) | orders o JOIN refunds r USING (order_id)              | o.cents - r.cents is not supported
           SUM(COALESCE(r.fee, o.cents)) | orders o JOIN refunds r USING (order_id)       | only one table of a join
+          MAX(r.cents) | orders o JOIN refunds r USING (order_id)                        | MAX is not supported
+          COUNT(DISTINCT r.cents) | orders o JOIN refunds r USING (order_id)             | DISTINCT is not supported
+          COUNT(*) | orders o JOIN refunds r USING (order_id) WHERE EXISTS (SELECT 1)    | a subquery is not supported
+          COUNT(*) | orders o JOIN refunds r ON r.cents IN (SELECT 1)                    | a subquery is not supported
           SUM(2147483647 + 1) | orders o JOIN refunds r USING (order_id)                 | overflows INTEGER
           """)
   void refusesByName(String measure, String from, String expectedMessage) {
@@ -169,12 +173,15 @@ class JoinPlanTest {
   void grantsAJoinOnlyIfEveryColumnOfTheDimensionsNameIsEquated() {
     String ddl =
         TABLES.replace("fee DECIMAL(10,2)", "seller_id BIGINT")
-            + "CREATE MATERIALIZED VIEW v AS SELECT o.seller_id, COUNT(*) AS n FROM refunds r"
-            + " JOIN orders o ON o.order_id = r.order_id %s GROUP BY 1; GRANT SELECT ON v TO seller";
+            + "CREATE MATERIALIZED VIEW v AS SELECT o.seller_id, COUNT(*) AS n FROM refunds r JOIN"
+            + " orders o ON o.order_id = r.order_id %s GROUP BY 1; GRANT SELECT ON v TO seller";
 
     assertThatThrownBy(() -> SchemaDefinition.capture(ddl.formatted("")))
         .hasMessageContaining("AND r.seller_id = o.seller_id");
-    assertThat(SchemaDefinition.capture(ddl.formatted("AND r.seller_id = o.seller_id")).compile().sellerViews())
+    assertThat(
+            SchemaDefinition.capture(ddl.formatted("AND r.seller_id = o.seller_id"))
+                .compile()
+                .sellerViews())
         .hasSize(1);
   }
 
@@ -186,6 +193,7 @@ class JoinPlanTest {
           orders o JOIN refunds r USING (order_id)                                          | true
           orders o JOIN items i ON i.order_id = o.order_id AND i.line = 1                   | true
           orders o JOIN orders p ON p.order_id = o.parent_id AND p.seller_id = o.seller_id  | true
+          orders p, refunds r JOIN orders o USING (order_id) WHERE p.order_id = o.parent_id | false
           orders o JOIN orders p ON p.order_id = o.parent_id                                | false
           orders o JOIN orders c ON c.parent_id = o.order_id                                | false
           orders o JOIN refunds r ON r.refund_id = o.cents                                  | false

@@ -12,7 +12,6 @@ import io.snaproll.acceptance.harness.Launcher;
 import io.snaproll.acceptance.harness.Response;
 import io.snaproll.acceptance.join.Table.Column;
 import io.snaproll.acceptance.source.PostgresDatabase;
-import io.snaproll.testing.ExpectedFailure;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -56,7 +55,6 @@ class JoinLimitTest {
 
   /** Each table's row is within its share, but the dimensions repeat its text. */
   @Test
-  @ExpectedFailure("expected: 400.*but was: 200")
   void refusesARowWhoseGroupCouldExceedTheTextLimit() {
     Table table = createTable(1);
     String dimensions =
