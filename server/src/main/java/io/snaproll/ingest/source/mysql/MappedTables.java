@@ -4,7 +4,6 @@ import io.snaproll.ingest.source.SourceStoppedException;
 import io.snaproll.ingest.source.TableMapping;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +54,12 @@ final class MappedTables {
     return mappings.stream().anyMatch(mapping -> getDatabase(mapping).equals(foldCase(database)));
   }
 
+  /** MySQL maps each character by itself, unlike {@link String#toLowerCase} with İ or a final Σ. */
   private String foldCase(String name) {
-    return ignoresCase ? name.toLowerCase(Locale.ROOT) : name;
+    if (!ignoresCase) {
+      return name;
+    }
+    int[] codePoints = name.codePoints().map(Character::toLowerCase).toArray();
+    return new String(codePoints, 0, codePoints.length);
   }
 }
