@@ -104,7 +104,7 @@ final class KafkaBroker implements AutoCloseable {
           StandardOpenOption.APPEND);
     }
     if (archive == null) {
-      formatStorage();
+      formatStorage(configFile, Uuid.randomUuid().toString());
     }
     startProcess();
     clientProperties.putAll(
@@ -118,14 +118,14 @@ final class KafkaBroker implements AutoCloseable {
     admin = Admin.create(clientProperties);
   }
 
-  private void formatStorage() throws IOException {
+  private void formatStorage(Path file, String clusterId) throws IOException {
     Launcher.Result result =
         Launcher.runToCompletion(
             buildJavaCommand(
                 "kafka.tools.StorageTool",
                 "format",
-                "--cluster-id=" + Uuid.randomUuid(),
-                "--config=" + configFile));
+                "--cluster-id=" + clusterId,
+                "--config=" + file));
     if (result.exitCode() != 0) {
       throw new IOException("cannot format the broker's storage: " + result);
     }
@@ -150,6 +150,23 @@ final class KafkaBroker implements AutoCloseable {
         """,
         StandardOpenOption.APPEND);
     startProcess();
+  }
+
+  /** Starts a broker with id 2, instead of a proxy. The caller must end its process. */
+  Process startSecondBroker() throws IOException {
+    Path file = directory.resolve("second.properties");
+    if (!Files.exists(file)) {
+      Files.writeString(
+          file,
+          Files.readString(configFile)
+              + "process.roles=broker\nnode.id=2\nlisteners=SASL_PLAINTEXT://127.0.0.1:%d\nlog.dirs=%s\n"
+                  .formatted(ports.getHttpPort(2), directory.resolve("second")));
+      formatStorage(file, await(admin.describeCluster().clusterId()));
+    }
+    return buildJavaCommand("kafka.Kafka", file.toString())
+        .redirectErrorStream(true)
+        .redirectOutput(Redirect.appendTo(directory.resolve("second.log").toFile()))
+        .start();
   }
 
   ProduceProxy startProxy() throws IOException {

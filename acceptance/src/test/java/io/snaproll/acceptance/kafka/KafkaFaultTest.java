@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -191,6 +192,31 @@ class KafkaFaultTest {
     try (Cluster cluster = createDebeziumBuilder("rows").startCluster()) {
       waitForKinds(cluster, "[[1,2]]");
       assertThat(readMetric(cluster.getClient(0), "snaproll_kafka_failures_total")).isZero();
+    }
+  }
+
+  @Test
+  void partitionWithoutALeaderHoldsUpNoOtherAndIsReadLater() throws Exception {
+    Process secondBroker = broker.startSecondBroker();
+    try (KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
+      waitUntil(
+          "the second broker has joined",
+          () -> KafkaBroker.await(broker.getAdmin().describeCluster().nodes()).size() == 2);
+      NewTopic topic = new NewTopic("spread", Map.of(0, List.of(1), 1, List.of(2)));
+      KafkaBroker.await(broker.getAdmin().createTopics(Set.of(topic)).all());
+      for (int id : List.of(0, 1)) {
+        String row = formatJson("{'id':%d,'v':1}", id);
+        KafkaBroker.await(producer.send(new ProducerRecord<>("spread", id, formatKey(id), row)));
+      }
+      secondBroker.destroy();
+      secondBroker.waitFor();
+      try (Cluster cluster = createBuilder("--kafka-json=spread=t").startCluster()) {
+        waitForMetric(cluster, "snaproll_events_total", 1);
+        secondBroker = broker.startSecondBroker();
+        waitForMetric(cluster, "snaproll_events_total", 2);
+      }
+    } finally {
+      Launcher.killProcessTree(secondBroker);
     }
   }
 

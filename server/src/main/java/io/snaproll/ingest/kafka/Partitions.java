@@ -191,6 +191,10 @@ final class Partitions {
         KafkaPosition.formatCursorName(source.table(), partition.topic(), partition.partition());
     Topic topic = requireNonNull(topicsByName.get(partition.topic()));
     String stored = cluster.state().findCursorPosition(cursorName);
+    if (stored == null && isKnownToLackLeader(partition)) {
+      // The request for its first offset would time out, and rewind all other partitions.
+      return;
+    }
     KafkaPosition position =
         stored == null
             ? KafkaPosition.createInitial(topic.id(), fetchFirstOffset(partition))
@@ -239,6 +243,13 @@ final class Partitions {
     if (!consumer.paused().contains(partition)) {
       checkState(partition);
     }
+  }
+
+  /** The consumer's metadata lacks an added partition until a request needs it. */
+  private boolean isKnownToLackLeader(TopicPartition partition) {
+    return consumer.partitionsFor(partition.topic(), REQUEST_TIMEOUT).stream()
+        .filter(info -> info.partition() == partition.partition())
+        .anyMatch(info -> info.leader() == null || info.leader().isEmpty());
   }
 
   private void seek(TopicPartition partition, OffsetAndMetadata offset) {
