@@ -36,10 +36,15 @@ record Amount(Set<Unit> units, boolean hasUndeclaredFactor, String columnName) {
         columnName.isEmpty() ? other.columnName : columnName);
   }
 
-  /** The unit of a product varies with those of both operands. */
-  Amount multiplyBy(Amount other) {
+  /**
+   * The unit of a product varies with those of both operands. Unless both are proportional, either
+   * may be 1 in some rows, where the product has the other's unit.
+   */
+  Amount multiplyBy(Amount other, boolean areProportional) {
     Amount varying =
-        other.isUniform() ? this : isUniform() ? other : withUnits(findCommonUnits(other));
+        areProportional && other.isUniform()
+            ? this
+            : areProportional && isUniform() ? other : withUnits(findCommonUnits(other));
     return varying.addUndeclaredFactor();
   }
 

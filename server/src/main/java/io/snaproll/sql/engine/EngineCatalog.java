@@ -29,7 +29,7 @@ public final class EngineCatalog {
       WorkLimits limits)
       throws IOException {
     List<QueryTree> calls =
-        Stream.of("OPEXPR", "SCALARARRAYOPEXPR", "FUNCEXPR")
+        Stream.of("OPEXPR", "SCALARARRAYOPEXPR", "FUNCEXPR", "AGGREF", "WINDOWFUNC")
             .flatMap(tag -> statement.findAll(tag).stream())
             .toList();
     String sql =
@@ -38,7 +38,9 @@ public final class EngineCatalog {
         UNION ALL SELECT 'operator', oid::int, oprname FROM pg_operator WHERE oid = ANY('{%s}')
         UNION ALL SELECT provolatile::text, oid::int, proname FROM pg_proc WHERE oid = ANY('{%s}')\
         """
-            .formatted(formatOids(calls, "opno"), formatOids(calls, "opfuncid", "funcid"));
+            .formatted(
+                formatOids(calls, "opno"),
+                formatOids(calls, "opfuncid", "funcid", "aggfnoid", "winfnoid"));
     EngineCatalog catalog = new EngineCatalog();
     for (List<@Nullable String> row :
         connection.queryText(new EngineConnection.Binding(sql, List.of(), List.of()), limits)) {
@@ -77,6 +79,12 @@ public final class EngineCatalog {
   /** Returns null unless the function of a call or an operator depends only on its arguments. */
   @Nullable String findImmutableFunctionName(QueryTree call) {
     return immutableFunctionNamesByOid.get(call.getInt(call.has("funcid") ? "funcid" : "opfuncid"));
+  }
+
+  /** Returns the name of an aggregate or a window function, or else the empty string. */
+  String getAggregateName(QueryTree call) {
+    return immutableFunctionNamesByOid.getOrDefault(
+        call.getInt(call.is("AGGREF") ? "aggfnoid" : "winfnoid"), "");
   }
 
   /** Returns whether two evaluations of {@code node} over the same rows may differ. */

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * What {@link UnitChecker} knows about an expression. Immutable.
  *
  * @param amount is null if the expression has no unit
+ * @param isProportional whether it is proved that multiplying its unit's amounts by a positive
+ *     number multiplies it by the same. Where it holds no amount, it is then 0 or NULL.
  * @param value the unit that it is equal to, if it is a unit column or a constant
  * @param key the unit that it tells as a grouping key: {@code value}, or that of the first operand
  *     of a COALESCE, which it need not equal where that operand is NULL
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 record Quantity(
     Origin origin,
     @Nullable Amount amount,
+    boolean isProportional,
     @Nullable Unit value,
     @Nullable Unit key,
     @Nullable Unit labeledUnit,
@@ -38,14 +41,14 @@ record Quantity(
   static final Quantity DATA = of(Origin.DATA, null);
 
   private static Quantity of(Origin origin, @Nullable Amount amount) {
-    return new Quantity(origin, amount, null, null, null, null);
+    return new Quantity(origin, amount, false, null, null, null, null);
   }
 
   static Quantity ofAmount(@Nullable Amount amount) {
     return of(Origin.DATA, amount);
   }
 
-  /** Returns the quantity of a value that is any one of the operands, or holds them all. */
+  /** Returns the quantity of a value that depends on the operands in any way. */
   static Quantity unite(List<Quantity> operands) {
     return of(
         operands.stream()
@@ -53,6 +56,12 @@ record Quantity(
             .max(Comparator.naturalOrder())
             .orElse(Origin.LITERAL),
         Amount.unite(listAmounts(operands)));
+  }
+
+  /** Returns the quantity of a value that is any one of the operands, or their sum. */
+  static Quantity choose(List<Quantity> operands) {
+    return unite(operands)
+        .withProportionality(operands.stream().allMatch(Quantity::isProportional));
   }
 
   static List<Amount> listAmounts(List<Quantity> quantities) {
@@ -64,10 +73,15 @@ record Quantity(
     return amount == null && origin == Origin.DATA;
   }
 
+  /** Returns whether it holds amounts for which no common unit is proved. */
+  boolean mayMixUnits() {
+    return amount != null && amount.units().isEmpty();
+  }
+
   /** A join or a filter can choose among the literals of a relation, as among rates. */
   Quantity readAsColumn() {
     return origin == Origin.LITERAL
-        ? new Quantity(Origin.DATA, amount, value, key, labeledUnit, testedUnit)
+        ? new Quantity(Origin.DATA, amount, isProportional, value, key, labeledUnit, testedUnit)
         : this;
   }
 
@@ -75,6 +89,7 @@ record Quantity(
     return new Quantity(
         origin,
         amount == null ? null : amount.mapUnits(mapper),
+        isProportional,
         value == null ? null : mapper.apply(value),
         key == null ? null : mapper.apply(key),
         labeledUnit == null ? null : mapper.apply(labeledUnit),
@@ -82,26 +97,31 @@ record Quantity(
   }
 
   Quantity mapAmount(UnaryOperator<Amount> mapper) {
-    return of(origin, amount == null ? null : mapper.apply(amount));
+    return of(origin, amount == null ? null : mapper.apply(amount))
+        .withProportionality(isProportional);
   }
 
   Quantity removeAmount() {
     return of(origin, null);
   }
 
+  Quantity withProportionality(boolean isProved) {
+    return new Quantity(origin, amount, isProved, value, key, labeledUnit, testedUnit);
+  }
+
   Quantity withValue(@Nullable Unit unit) {
-    return new Quantity(origin, amount, unit, unit, null, null);
+    return new Quantity(origin, amount, isProportional, unit, unit, null, null);
   }
 
   Quantity withKey(@Nullable Unit unit) {
-    return new Quantity(origin, amount, value, unit, labeledUnit, testedUnit);
+    return new Quantity(origin, amount, isProportional, value, unit, labeledUnit, testedUnit);
   }
 
   Quantity withLabeledUnit(@Nullable Unit unit) {
-    return new Quantity(origin, amount, value, key, unit, testedUnit);
+    return new Quantity(origin, amount, isProportional, value, key, unit, testedUnit);
   }
 
   Quantity withTestedUnit(@Nullable Unit unit) {
-    return new Quantity(origin, amount, value, key, labeledUnit, unit);
+    return new Quantity(origin, amount, isProportional, value, key, labeledUnit, unit);
   }
 }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,38 @@ public final class QueryTree {
       List.of("location", "list_start", "list_end", "stmt_location", "stmt_len");
   private static final List<String> CONDITION_TAGS =
       List.of("BOOLEXPR", "NULLTEST", "SCALARARRAYOPEXPR", "BOOLEANTEST");
+
+  /** The nodes whose value depends only on their operands, or is fixed for a statement. */
+  private static final Set<String> SCALAR_TAGS =
+      Set.of(
+          "VAR",
+          "CONST",
+          "PARAM",
+          "SQLVALUEFUNCTION",
+          "SUBLINK",
+          "FUNCEXPR",
+          "OPEXPR",
+          "SCALARARRAYOPEXPR",
+          "DISTINCTEXPR",
+          "BOOLEXPR",
+          "BOOLEANTEST",
+          "NULLTEST",
+          "CASEEXPR",
+          "CASEWHEN",
+          "CASETESTEXPR",
+          "COALESCEEXPR",
+          "NULLIFEXPR",
+          "MINMAXEXPR",
+          "ARRAYEXPR",
+          "SUBSCRIPTINGREF",
+          "COLLATEEXPR",
+          "RELABELTYPE",
+          "COERCEVIAIO",
+          "ARRAYCOERCEEXPR");
+
   static final int BOOLEAN_OID = 16;
+  static final int NUMERIC_OID = 1_700;
+  static final Set<Integer> INTEGER_OIDS = Set.of(20, 21, 23);
   private static final int UNKNOWN_OID = 705;
   private static final List<Integer> TEXT_OIDS = List.of(25, 1_042, 1_043);
 
@@ -184,12 +216,25 @@ public final class QueryTree {
     return TEXT_OIDS.contains(getTypeOid());
   }
 
-  /** Returns whether it has an aggregate, a window or a set-returning function of its own level. */
-  boolean hasRowFunction() {
-    return is("AGGREF")
-        || is("WINDOWFUNC")
-        || get("funcretset").is("true")
-        || (!is("QUERY") && children.stream().anyMatch(QueryTree::hasRowFunction));
+  /** Returns whether, outside its subqueries, it has only operations that read no further row. */
+  boolean isScalarExpression() {
+    return is("QUERY")
+        || ((fields.isEmpty() || SCALAR_TAGS.contains(tag))
+            && !get("funcretset").is("true")
+            && !get("opretset").is("true")
+            && children.stream().allMatch(QueryTree::isScalarExpression));
+  }
+
+  /** Returns whether this CONST is NULL, or an integer or a numeric that is 0. */
+  boolean isZeroOrNull() {
+    if (!has("constvalue")) {
+      return true;
+    }
+    List<Integer> bytes = listLiteralBytes();
+    // Beside 0, only NaN and the infinities have no digits; their header starts with two 1 bits.
+    return getTypeOid() == NUMERIC_OID
+        ? bytes.size() == Integer.BYTES + Short.BYTES && (bytes.getLast() & 0xc0) != 0xc0
+        : INTEGER_OIDS.contains(getTypeOid()) && bytes.stream().allMatch(value -> value == 0);
   }
 
   /**

@@ -39,34 +39,21 @@ import org.jspecify.annotations.Nullable;
  *   <li>A product keeps the units if its factor consists of literals and counts, or if {@code
  *       scale_amount} declares so. Any other product or nonlinear function is marked, and shares no
  *       unit with any amount. It can still be aggregated within its original unit.
+ *   <li>Only a count, a sign, a condition and a ratio have no unit although an operand has one. A
+ *       ratio needs two {@link Quantity#isProportional proportional} operands of one unit. That is
+ *       a second invariant: it holds for measures, 0 and NULL, and only listed operations keep it.
+ *   <li>Any other operation needs operands of one unit; see {@link UnitOperations}.
  * </ul>
  *
  * <p>So every addition that is accepted has operands of one unit. No rule reads a factor's value or
  * what it depends on, so no spelling of a factor can pass for a conversion. The check trusts the
- * two declarations, and that a literal factor is no rate.
+ * two declarations, and that a literal factor is no rate. It follows values, not the conditions and
+ * row counts that amounts decide.
  */
 public final class UnitChecker {
-  private static final Set<Integer> FLOAT_OIDS = Set.of(700, 701);
-
-  /** The integers, floats, money, interval and numeric. */
-  private static final Set<Integer> NUMBER_OIDS = Set.of(20, 21, 23, 700, 701, 790, 1_186, 1_700);
-
-  private static final Set<Integer> COUNT_OIDS = Set.of(2_147, 2_803);
-
-  /** Operators and functions whose operands without a unit are no factors. */
-  private static final Set<String> ADDITIVE_NAMES = Set.of("+", "-", "%", "round", "trunc");
-
-  /**
-   * Beside casts and the additive names, the only functions whose result has its operand's unit.
-   */
-  private static final Set<String> LINEAR_NAMES =
-      Set.of(
-          "@", "abs", "ceil", "ceiling", "floor", "mod", "trim_scale", "unnest", "generate_series");
-
   /** The types jsonpath and xml. A path can add the elements of a document. */
   private static final Set<Integer> PATH_OIDS = Set.of(4_072, 142);
 
-  private static final int IMPLICIT_CAST_FORMAT = 2;
   private static final int SCALAR_SUBLINK_TYPE = 4;
   private static final int ARRAY_SUBLINK_TYPE = 6;
 
@@ -74,7 +61,7 @@ public final class UnitChecker {
   private final UnitEqualities equalities;
   private final UnitLabels labels;
   private final WorkLimits limits;
-  private final boolean namesFloatType;
+  private final UnitOperations operations;
 
   private final ScanConditions scans;
   private final Function<ColumnCondition, @Nullable String> singleValueFinder;
@@ -101,14 +88,15 @@ public final class UnitChecker {
                         && view.unitDimensionIndex() >= 0
                         && view.dimensions().get(view.unitDimensionIndex()).nullable());
     labels = new UnitLabels(catalog, scans.conditions.scopes);
-    namesFloatType =
+    boolean namesFloatType =
         statement.findAll("PARAM").stream()
-                .anyMatch(node -> FLOAT_OIDS.contains(node.getInt("paramtype")))
+                .anyMatch(node -> UnitOperations.FLOAT_OIDS.contains(node.getInt("paramtype")))
             || statement.findAll("FUNCEXPR").stream()
                 .anyMatch(
                     node ->
                         node.getInt("funcformat") == 1
-                            && FLOAT_OIDS.contains(node.getInt("funcresulttype")));
+                            && UnitOperations.FLOAT_OIDS.contains(node.getInt("funcresulttype")));
+    operations = new UnitOperations(namesFloatType);
   }
 
   /** {@code singleValueFinder} returns null unless a condition admits at most one value. */
@@ -208,6 +196,7 @@ public final class UnitChecker {
       Set<Unit> units = amount == null ? Set.of() : amount.units();
       pattern.add(amount == null ? -1 : -2 - units.size());
       pattern.add(amount != null && amount.hasUndeclaredFactor() ? 1 : 0);
+      pattern.add(column.isProportional() ? 1 : 0);
       pattern.add(column.origin() == Quantity.Origin.DATA ? 1 : 0);
       Stream.concat(
               units.stream(),
@@ -274,7 +263,7 @@ public final class UnitChecker {
     Quantity measure = Quantity.DATA;
     if (view.unitDimensionIndex() >= 0) {
       Unit unit = findUnit(view, scope);
-      measure = Quantity.ofAmount(unit == null ? null : Amount.of(unit));
+      measure = Quantity.ofAmount(unit == null ? null : Amount.of(unit)).withProportionality(true);
       columns.set(
           view.unitDimensionIndex(),
           Quantity.DATA.withValue(unit == null ? Unit.createConstant("", new Object()) : unit));
@@ -297,31 +286,44 @@ public final class UnitChecker {
     limits.checkActivePeriodically();
     return switch (node.tag()) {
       case "VAR" -> evaluateVariable(node, scope);
-      case "CONST" -> Quantity.LITERAL.withValue(UnitEqualities.findLiteralUnit(node));
+      case "CONST" ->
+          Quantity.LITERAL
+              .withValue(UnitEqualities.findLiteralUnit(node))
+              .withProportionality(node.isZeroOrNull());
       case "TARGETENTRY" -> evaluate(node.get("expr"), scope);
       case "RELABELTYPE" -> evaluate(node.get("arg"), scope);
       case "SUBLINK" -> evaluateSubquery(node, scope).readAsColumn();
       case "AGGREF" ->
           evaluateAggregate(node, scope, scope.getAncestor(node.getInt("agglevelsup")));
       case "WINDOWFUNC" -> evaluateAggregate(node, scope, scope);
-      case "BOOLEXPR", "NULLTEST", "SCALARARRAYOPEXPR", "ROWCOMPAREEXPR" ->
+      case "BOOLEXPR",
+          "BOOLEANTEST",
+          "JSONISPREDICATE",
+          "NULLTEST",
+          "SCALARARRAYOPEXPR",
+          "ROWCOMPAREEXPR" ->
           Quantity.unite(evaluateAll(node.children(), scope)).removeAmount();
       case "OPEXPR", "FUNCEXPR" ->
           ColumnCondition.convertsCharToText(node)
               ? evaluate(node.getList("args").getFirst(), scope)
               : evaluateCall(node, scope);
-      case "JSONEXPR", "TABLEFUNC" -> evaluatePath(node, evaluateAll(node.children(), scope));
+      case "JSONEXPR", "TABLEFUNC" ->
+          UnitOperations.evaluatePath(uniteValues(node, evaluateAll(node.children(), scope)));
       case "CASEEXPR" -> evaluateCase(node, scope);
       case "NULLIFEXPR" -> {
         List<Quantity> operands = evaluateAll(node.getList("args"), scope);
-        yield uniteValues(node, List.of(operands.getFirst(), operands.getLast().removeAmount()));
+        yield uniteValues(node, List.of(operands.getFirst(), operands.getLast().removeAmount()))
+            .withProportionality(operands.getFirst().isProportional());
       }
       case "COALESCEEXPR" -> {
         List<Quantity> operands = evaluateAll(node.getList("args"), scope);
         yield equalities.assignCoalescedUnit(
-            uniteValues(node, operands), node.getList("args"), operands);
+            Quantity.choose(operands), node.getList("args"), operands);
       }
-      default -> uniteValues(node, evaluateAll(node.children(), scope));
+      case "MINMAXEXPR" -> Quantity.choose(evaluateAll(node.getList("args"), scope));
+      default ->
+          UnitOperations.evaluateOtherNode(
+              node, uniteValues(node, evaluateAll(node.children(), scope)));
     };
   }
 
@@ -380,14 +382,17 @@ public final class UnitChecker {
   /** A result is evaluated without its test, which does not filter the input of a window in it. */
   private Quantity evaluateCase(QueryTree node, UnitScope scope) {
     List<Quantity> operands = new ArrayList<>();
+    List<Quantity> results = new ArrayList<>();
     operands.add(evaluate(node.get("arg"), scope).removeAmount());
     for (CaseBranch branch : CaseBranch.listBranches(node)) {
       operands.add(evaluate(branch.test(), scope).removeAmount());
-      operands.add(
+      results.add(
           evaluate(branch.result(), scope)
               .mapAmount(amount -> equalities.restrictToBranch(amount, branch, scope)));
     }
-    return uniteValues(node, operands);
+    operands.addAll(results);
+    return uniteValues(node, operands)
+        .withProportionality(results.stream().allMatch(Quantity::isProportional));
   }
 
   private Quantity evaluateCall(QueryTree call, UnitScope scope) {
@@ -398,25 +403,15 @@ public final class UnitChecker {
             : Objects.requireNonNullElse(catalog.findImmutableFunctionName(call), "");
     if (call.getList("args").stream()
         .anyMatch(operand -> PATH_OIDS.contains(operand.getTypeOid()))) {
-      return evaluatePath(call, operands);
+      return UnitOperations.evaluatePath(uniteValues(call, operands));
     }
-    return switch (name) {
-      case "convert_unit" -> convertUnit(call.getList("args").getLast(), operands.getLast());
-      case "scale_amount" ->
-          operands.getFirst().amount() != null && operands.getLast().amount() == null
-              ? Quantity.ofAmount(operands.getFirst().amount())
-              : multiply(operands);
-      case "*" -> multiply(operands);
-      case "/", "div" -> isRatio(operands) ? Quantity.DATA : multiply(operands);
-      case "sign" ->
-          operands.getFirst().amount() == null ? Quantity.unite(operands) : Quantity.COUNT;
-      // A date, too, can carry a sum.
-      case "+", "-" -> evaluateArithmetic(call, name, operands);
-      default ->
-          NUMBER_OIDS.contains(call.getTypeOid())
-              ? evaluateArithmetic(call, name, operands)
-              : describeUnitUse(call, operands, scope);
-    };
+    if (name.equals("convert_unit")) {
+      return convertUnit(call.getList("args").getLast(), operands.getLast())
+          .withProportionality(operands.getFirst().isProportional());
+    }
+    return UnitOperations.hasNonArithmeticType(call)
+        ? describeUnitUse(call, operands, scope)
+        : operations.evaluateCall(call, name, operands);
   }
 
   private Quantity convertUnit(QueryTree target, Quantity quantity) {
@@ -427,57 +422,6 @@ public final class UnitChecker {
           "the third argument of convert_unit must be a constant, such as 'USD', or a unit column");
     }
     return Quantity.ofAmount(Amount.of(unit));
-  }
-
-  /** The quotient of two amounts of one unit has none. */
-  private static boolean isRatio(List<Quantity> operands) {
-    List<Amount> amounts = Quantity.listAmounts(operands);
-    return amounts.size() == 2
-        && !amounts.getFirst().uniteWith(amounts.getLast()).units().isEmpty();
-  }
-
-  private static Quantity multiply(List<Quantity> operands) {
-    return Quantity.listAmounts(operands).stream()
-        .reduce(Amount::multiplyBy)
-        .map(amount -> applyFactors(Quantity.ofAmount(amount), operands))
-        .orElseGet(() -> Quantity.unite(operands));
-  }
-
-  private static Quantity applyFactors(Quantity result, List<Quantity> operands) {
-    return operands.stream().anyMatch(Quantity::isUndeclaredFactor)
-        ? result.mapAmount(Amount::addUndeclaredFactor)
-        : result;
-  }
-
-  /** Any function with a numeric result may add its amounts, and multiply them by the rest. */
-  private Quantity evaluateArithmetic(QueryTree call, String name, List<Quantity> operands) {
-    Quantity result = Quantity.unite(operands);
-    Amount amount = result.amount();
-    if (amount != null && amount.units().isEmpty() && Quantity.listAmounts(operands).size() > 1) {
-      throw createMixedUnitsError(amount, "add", "join on");
-    }
-    if (amount != null
-        && !namesFloatType
-        && call.getInt("funcformat") == IMPLICIT_CAST_FORMAT
-        && FLOAT_OIDS.contains(call.getInt("funcresulttype"))) {
-      throw SqlState.FEATURE_NOT_SUPPORTED.createError(
-          "the query would convert an amount to floating point; cast it to float8 to accept that");
-    }
-    if (ADDITIVE_NAMES.contains(name)) {
-      return result;
-    }
-    return LINEAR_NAMES.contains(name) || !call.removeCasts().equals(call)
-        ? applyFactors(result, operands)
-        : result.mapAmount(Amount::addUndeclaredFactor);
-  }
-
-  private static Quantity evaluatePath(QueryTree node, List<Quantity> operands) {
-    Quantity result = uniteValues(node, operands);
-    Amount amount = result.amount();
-    if (amount != null && amount.units().isEmpty()) {
-      throw createMixedUnitsError(amount, "add", "group by");
-    }
-    return result;
   }
 
   /** A condition may test a unit, and a text may be a label that contains one. */
@@ -498,18 +442,15 @@ public final class UnitChecker {
 
   /** {@code owner} is the level over whose rows {@code call} aggregates. */
   private Quantity evaluateAggregate(QueryTree call, UnitScope scope, UnitScope owner) {
-    boolean isWindow = call.is("WINDOWFUNC");
+    String name = catalog.getAggregateName(call);
     Quantity result =
         scope
-            .evaluateInIsolation(() -> evaluateArguments(call, scope))
+            .evaluateInIsolation(() -> evaluateArguments(call, name, scope))
             .mapAmount(amount -> retainGroupUnits(amount, call, scope, owner));
-    if (COUNT_OIDS.contains(call.getInt(isWindow ? "winfnoid" : "aggfnoid"))) {
+    if (name.equals("count")) {
       return Quantity.COUNT;
     }
-    Amount amount = result.amount();
-    if (amount != null && amount.units().isEmpty() && NUMBER_OIDS.contains(call.getTypeOid())) {
-      throw createMixedUnitsError(amount, "aggregate", isWindow ? "partition by" : "group by");
-    }
+    UnitOperations.checkAggregate(call, name, result);
     return result.readAsColumn();
   }
 
@@ -518,17 +459,22 @@ public final class UnitChecker {
         scans.conditions.listImpliedConjuncts(call.get("aggfilter")), call, scope);
   }
 
-  private Quantity evaluateArguments(QueryTree call, UnitScope scope) {
+  private Quantity evaluateArguments(QueryTree call, String name, UnitScope scope) {
     addFilter(call, scope);
     evaluate(call.get("aggfilter"), scope);
-    evaluate(call.get("aggdirectargs"), scope);
     List<Quantity> arguments = new ArrayList<>();
     for (QueryTree argument : call.getList("args")) {
       Quantity quantity = evaluate(argument, scope);
       // The keys of an aggregate's ORDER BY are junk.
-      arguments.add(argument.get("resjunk").is("true") ? Quantity.LITERAL : quantity);
+      if (!argument.get("resjunk").is("true")) {
+        arguments.add(quantity);
+      }
     }
-    return Quantity.unite(arguments);
+    // The result of percentile_cont is linear in its fraction, which may be an amount.
+    evaluateAll(call.getList("aggdirectargs"), scope).stream()
+        .filter(argument -> argument.amount() != null)
+        .forEach(arguments::add);
+    return UnitOperations.combineArguments(call, name, arguments);
   }
 
   /** A key still tells the unit if the FILTER has replaced it by a constant. */
@@ -586,17 +532,5 @@ public final class UnitChecker {
               .orElse(Set.of());
       default -> Set.of();
     };
-  }
-
-  private static SqlException createMixedUnitsError(
-      Amount amount, String operation, String clause) {
-    String remedy =
-        amount.hasUndeclaredFactor()
-            ? "write a product as convert_unit(amount, rate, 'USD') if its factor is a rate, and"
-                + " otherwise as scale_amount(amount, factor); select rows by FILTER (WHERE ...)"
-            : "%1$s %2$s, select one %2$s by = in WHERE or FILTER, or use convert_unit(amount, rate, 'USD')"
-                .formatted(clause, amount.columnName().isEmpty() ? "unit" : amount.columnName());
-    return SqlState.GROUPING_ERROR.createError(
-        "the query may %s values of different units; %s".formatted(operation, remedy));
   }
 }

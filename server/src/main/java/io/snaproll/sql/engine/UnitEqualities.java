@@ -352,7 +352,7 @@ final class UnitEqualities {
   /** Returns whether {@code operand} can vary although the columns that it names do not. */
   private boolean hasHiddenInput(QueryTree operand) {
     return catalog.isVolatile(operand)
-        || operand.hasRowFunction()
+        || !operand.isScalarExpression()
         || scopes.readsVaryingTable(operand)
         // The operand of an enclosing simple CASE, under a cast.
         || (!operand.findAll("CASETESTEXPR").isEmpty() && operand.findAll("CASEEXPR").isEmpty());

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class UnitLabels {
   private static final int CONCAT_OID = 3_058;
   private static final int CONCAT_WITH_SEPARATOR_OID = 3_059;
-  private static final Set<Integer> INTEGER_OIDS = Set.of(20, 21, 23);
   private static final Set<Integer> DATE_AND_NUMERIC_OIDS = Set.of(1_082, 1_700);
   private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
   private static final CharMatcher NUMBER_CHARACTERS = DIGITS.or(CharMatcher.anyOf("-./"));
@@ -76,7 +75,7 @@ final class UnitLabels {
   private boolean isDelimited(QueryTree part, QueryTree delimiter, boolean isPrefix) {
     // Only the first character of an integer can be its sign.
     CharMatcher characters =
-        isPrefix && INTEGER_OIDS.contains(part.getTypeOid()) ? DIGITS : NUMBER_CHARACTERS;
+        isPrefix && QueryTree.INTEGER_OIDS.contains(part.getTypeOid()) ? DIGITS : NUMBER_CHARACTERS;
     String text = delimiter.findLiteralText();
     return text != null && !characters.matchesAllOf(text) && isNumberColumn(part);
   }
@@ -86,7 +85,7 @@ final class UnitLabels {
     QueryScopes.Source source = scopes.findUngroupedSource(node);
     if (source == null
         || scopes.isNulled(node)
-        || !(INTEGER_OIDS.contains(node.getTypeOid())
+        || !(QueryTree.INTEGER_OIDS.contains(node.getTypeOid())
             || DATE_AND_NUMERIC_OIDS.contains(node.getTypeOid()))) {
       return false;
     }

@@ -24,7 +24,7 @@ final class UnitUnion {
     this.branches = branches;
     merged = new ArrayList<>();
     for (int i = 0; i < branches.getFirst().size(); i++) {
-      merged.add(Quantity.unite(getColumn(i)));
+      merged.add(Quantity.choose(getColumn(i)));
     }
   }
 
@@ -35,13 +35,16 @@ final class UnitUnion {
   static List<Quantity> merge(List<List<Quantity>> branches, UnitScope scope) {
     UnitUnion union = new UnitUnion(branches);
     for (int i = 0; i < union.merged.size(); i++) {
-      Amount amount = union.merged.get(i).amount();
-      if (amount != null) {
-        union.merged.set(
-            i, Quantity.ofAmount(union.assignUnits(amount, union.getColumn(i), scope)));
-      }
+      List<Quantity> values = union.getColumn(i);
+      union.merged.set(i, union.assignUnits(union.merged.get(i), values, scope));
     }
     return union.merged;
+  }
+
+  private Quantity assignUnits(Quantity column, List<Quantity> values, UnitScope scope) {
+    return column.amount() == null
+        ? column
+        : column.mapAmount(amount -> assignUnits(amount, values, scope));
   }
 
   private Amount assignUnits(Amount amount, List<Quantity> values, UnitScope scope) {

@@ -181,6 +181,16 @@ class SqlUnitsTest {
     SELECT jsonb_path_query(jsonb_agg(gross_cents), '$[0] + $[1]') FROM revenue
     SELECT JSON_VALUE(jsonb_agg(gross_cents), '$[0] + $[1]') FROM revenue
     SELECT r.day + r.gross_cents::int + h.gross_cents::int - r.day FROM revenue r, shipments h
+    SELECT date_pli(r.day + r.gross_cents::int, h.gross_cents::int) - r.day FROM revenue r, shipments h
+    SELECT (r.gross_cents || ' s ' || h.gross_cents || ' min')::interval FROM revenue r, shipments h
+    SELECT i FROM revenue r, shipments h, json_to_record(json_build_object('i', r.gross_cents || ' s ' || h.gross_cents || ' min')) t(i interval)
+    SELECT length(string_agg(repeat('x', refund_cents::int), '')) FROM revenue
+    SELECT float8_accum(ARRAY[1, r.gross_cents::float8, 0], h.gross_cents::float8) FROM revenue r, shipments h
+    SELECT SUM(CASE WHEN currency = 'USD' THEN gross_cents ELSE 1 END * CASE WHEN currency = 'JPY' THEN gross_cents ELSE 1 END) FROM revenue
+    SELECT SUM(g / v) FROM (SELECT SUM(gross_cents) g, variance(gross_cents) v FROM revenue GROUP BY currency) t
+    SELECT SUM(p) FROM (SELECT percentile_cont(gross_cents::float8) WITHIN GROUP (ORDER BY seller_id) p FROM revenue GROUP BY currency, gross_cents) t
+    SELECT currency, covar_pop(gross_cents::float8, seller_id) + SUM(refund_cents) FROM revenue GROUP BY 1
+    SELECT jsonb_path_query(to_jsonb(r), '$.gross_cents * $.seller_id')::numeric + refund_cents FROM revenue r
     """
         .lines();
   }
@@ -331,6 +341,15 @@ class SqlUnitsTest {
     SELECT SUM(a.cents - b.cents) FROM nullable_units a JOIN nullable_units b ON a.note IS NOT DISTINCT FROM b.note GROUP BY a.note
     SELECT SUM(CASE WHEN note IS DISTINCT FROM 'a' THEN 0 ELSE cents END) FROM nullable_units
     SELECT SUM(sign(gross_cents)) FROM revenue
+    SELECT AVG(COALESCE(round(100.0 * COALESCE(refund_cents, 0.00) / NULLIF(abs(gross_cents), 0), 1), 1)) FROM revenue
+    SELECT AVG(CASE WHEN gross_cents = 0 THEN 0 ELSE refund_cents::float8 / gross_cents END) FROM revenue
+    SELECT AVG(share) FROM (SELECT COALESCE(SUM(gross_cents), 0) / NULLIF(SUM(SUM(gross_cents)) OVER (PARTITION BY currency), 0) share FROM revenue GROUP BY currency, seller_id) t
+    SELECT AVG(growth) FROM (SELECT gross_cents / NULLIF(lag(gross_cents, 1, 0) OVER (PARTITION BY currency ORDER BY day), 0) - 1 growth FROM revenue) t
+    SELECT AVG(r / NULLIF(g, 0)) FROM (SELECT currency, SUM(g) g, SUM(r) r FROM (SELECT currency, gross_cents g, 0 r FROM shipments UNION ALL SELECT currency, 0, refund_cents FROM revenue) u GROUP BY 1) t
+    SELECT currency, 1 - SUM(refund_cents) / GREATEST(SUM(gross_cents), 1) - SUM(refund_cents) / (SUM(gross_cents) + 1) FROM revenue GROUP BY 1
+    SELECT currency, SUM(gross_cents - scale_amount(gross_cents, refund_cents / GREATEST(gross_cents, 1))) FROM revenue GROUP BY 1
+    SELECT key, value::numeric FROM jsonb_each_text((SELECT jsonb_object_agg(currency, gross_cents) FROM revenue))
+    SELECT array_agg(gross_cents)::text[], cardinality(array_agg(gross_cents)), json_array_length(json_agg(r)) FROM revenue r
     SELECT SUM(a.cents + b.cents) FROM nullable_units a FULL JOIN nullable_units b USING (note) GROUP BY note
     SELECT SUM(cents) FROM nullable_units GROUP BY COALESCE(note, 'none')
     SELECT SUM(gross_cents) FROM revenue WHERE (currency = 'USD') IS TRUE
@@ -378,6 +397,27 @@ class SqlUnitsTest {
   @MethodSource("listStatementsWithUndeclaredFactors")
   void takesNoFactorForARate(String sql) {
     assertRefused(connection, sql, "42803", "convert_unit(amount, rate, 'USD')");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "COALESCE(NULLIF(refund_cents, 0), 1)",
+        "COALESCE(NULLIF(refund_cents, 0), cos(0)::numeric)",
+        "GREATEST(refund_cents, 0.5)",
+        "CASE WHEN refund_cents = 0 THEN sale_count ELSE refund_cents END",
+        "(refund_cents * 0 + 1)",
+        "NULLIF(ceil(gross_cents / 1e18), 0)",
+        "NULLIF((refund_cents / 1e3)::bigint, 0)",
+        "NULLIF(gross_cents::numeric(20, -3), 0)",
+        "(1.0 / NULLIF(refund_cents, 0))",
+        "(ARRAY[refund_cents, 1])[2]",
+        "(SELECT MAX(x) FROM (VALUES (refund_cents), (1)) t(x))"
+      })
+  void aQuotientKeepsItsUnitUnlessTheDivisorIsProportional(String divisor) throws SQLException {
+    String sql = "SELECT SUM(gross_cents / %s) FROM revenue".formatted(divisor);
+    assertRefused(connection, sql, "42803", "a / NULLIF(b, 0)");
+    assertThat(query(connection, sql + " GROUP BY currency")).isNotEmpty();
   }
 
   @Test
