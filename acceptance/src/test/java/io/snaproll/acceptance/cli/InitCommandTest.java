@@ -43,7 +43,7 @@ class InitCommandTest {
           SELECT g, AVG(amount) AS x FROM t GROUP BY g | AVG
           SELECT g, MAX(amount) AS x FROM t GROUP BY g | MAX
           SELECT g, COUNT(DISTINCT amount) AS x FROM t GROUP BY g | DISTINCT
-          SELECT g, SUM(amount) AS x FROM t JOIN t u ON t.id = u.id GROUP BY g | JOIN
+          SELECT t.g, COUNT(*) AS x FROM t LEFT JOIN t u ON t.id = u.id GROUP BY 1 | LEFT JOIN
           SELECT g, SUM(amount) AS x FROM t GROUP BY g HAVING SUM(amount) > 0 | HAVING
           SELECT g, SUM(amount) AS x FROM t GROUP BY g LIMIT 5 | LIMIT
           SELECT g, SUM(amount) AS x FROM t WHERE random() > 0 GROUP BY g | random
