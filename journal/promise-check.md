@@ -1,11 +1,61 @@
-# The promises under faults, after release 1
+# The promises under faults
 
-## Problem
+The newest check comes first; the two earlier ones follow in their order.
+
+## The third check: joins, sources and compared loads
+
+### Method
+
+Joins, direct sources and `load --on-conflict` added paths between a commit and an answer. Someone who wrote none of them recorded every request and response of about 30 clients
+while nodes failed, and compared the record with a model in Python. Each node had a network namespace, tokens and a heap of 2 GiB. Retention was 10 s, and two faults could overlap.
+
+- Joins of two and three tables, and one that was dropped and created under load, were read with single-table views: as tiles, pages, CSV and SQL, in sessions and transactions,
+  and at pins, tags and past tags. About a quarter of the reads had a seller's token.
+- PostgreSQL committed numbered transactions, one in 1,000 with 350,000 drawn changes. A counter row in each answer told the model which transaction the other views had to equal.
+- `load` ran with `keep`, `replace` and `fail` beside corrections of an equal version. Some runs were killed.
+
+### Results
+
+| run | commit | cluster | acknowledged requests | events | database transactions | finished and killed loads | corrections beside `keep` | answers | faults | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 3151412c | Three nodes, a directory, an erasure | 738 | 45,497 | 480 | 5, 4 | 127 | 9,119 | 5 | 0 |
+| 2 | c94ddd8d | Two nodes and three readers, MinIO, 2 replicas | 244 | 214,923 | 1,671 | 3, 33 | 7 | 10,099 | 16 | 0 |
+| 3 | 0e6f22ae | Three nodes, a directory | 1,895 | 524,250 | 1,497 | 21, 14 | 301 | 17,568 | 18 | 0 |
+
+The faults were kills of one node and of all, SIGTERM, drains, pauses, empty and old disks, two-way and one-way partitions, slow links, lost links to the store and the database, and crashes of the database.
+Of the compared results, 22,990 were of joins, 2,788 of a source, 11,385 for sellers and 7,051 at pins or tags. `verify` and `verify --source` exited with 0 after each run.
+The checker detected all 26 defects that were planted in the record of run 1, such as one cent in a join, half of a database transaction, and a reverted correction.
+
+`bin/check-history` passed at c94ddd8d, with 292,777 events, 71,820 tiles and all ten kinds of fault.
+
+| promise | verdict |
+| --- | --- |
+| An acknowledged event survives, and an idempotency key commits once | Held |
+| An answer equals the recompute at its snapshot, also over joins, and for a seller | Held |
+| Sessions never go backward; pages, transactions, pins and tags keep one snapshot; `staleness_ms` is a bound | Held |
+| A source shows the database after one committed transaction, never goes backward, and no fault stops it | Held |
+| `keep` reverts no correction, `fail` stops at one, and an abandoned `replace` reverts nothing | Held |
+| Responses have `Cache-Control: no-store` | Held |
+
+Not checked: Kafka, MySQL, DDL and concurrent transactions in the database, a source's lag, `REVOKE` and the grant lease, SQL time zones and units, TLS, power loss, wrong clocks, backups, and peak rates.
+
+The machine had 32 cores and a load average of up to 230, so the runs say nothing about speed. Recoveries overlapped later faults: after the kill of all nodes, almost nothing was answered for 30 s in run 2
+and for 40 s in run 3. Visibility within 10 s was checked only between faults.
+
+### Findings
+
+- **A join was refused a grant by a rule that the manual lacked:** every column with the name of the sellers' dimension must be equated with it. The manual now says so.
+- Of 48 reproductions of earlier bugs in storage, rollups, commands and HTTP, 43 passed at 3151412c and none showed its bug. Three that wait for a race were stopped early, two after 240 s and one after 24 s.
+  One expected a rerun of `load` to skip a corrected row; it now gets the conflict that the changelog lists, and passes with `--on-conflict keep`. One needs a scan of over 1.5 s, and got one of 1.2 s, as on release 3.
+
+## After release 1
+
+### Problem
 
 Relays, slices, segments, bucket splits and lazy restores changed nearly every path between a commit and an answer. Someone who wrote none of
 them checked the promises on real machines, and read the changes to fault tests since 974b564.
 
-## Promises
+### Promises
 
 | promise | check | verdict |
 | --- | --- | --- |
@@ -22,7 +72,7 @@ them checked the promises on real machines, and read the changes to fault tests 
 Not checked here: SQL and PostgreSQL sessions, CSV apart from `verify`, Kafka, refusals of sellers, wrong clocks, copies of a lake, several regions,
 relay trees of over two levels, a power loss of MinIO, and the peak query rate.
 
-## Method
+### Method
 
 The history checker, its model and its workload are unchanged since release 1. It ran with `--url` from a copy whose client sends half of the requests
 over HTTP/2, and half of the single-seller tiles with that seller's token. All traffic had TLS. It offered 600 to 2,000 reads/s, 30% of them for one seller.
@@ -42,7 +92,7 @@ Retention was 10 s. The machines were AMD EPYC guests of uneven speed, linked by
 
 C had no partitions, and lost power with its lake eight times. Recoveries often overlapped the next fault, so visibility was checked in only part of a run.
 
-## Results
+### Results
 
 | run | `--replicas` | offered events/s | final buckets | events | tiles | result |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -62,7 +112,7 @@ C had no partitions, and lost power with its lake eight times. Recoveries often 
 No run had a wrong answer or lost an event, and `verify` always exited 0. In 2 B the readers' heaps were over 90% full, one stayed unready for 5 minutes, and one of
 192 MiB exited with `OutOfMemoryError`. That is not fixed, and was not repeated: runs 3 and 4 have a larger heap, which the manual now requires.
 
-## Findings
+### Findings
 
 - **A checkpoint of a pin or tag could be destroyed.** Of 16,000 new simulation seeds at af98dd3, four failed that check. In the two that were traced first, a corrupt
   local segment was uploaded unchecked. Taking the same message for the same cause was wrong: seed 905513 was a late manifest. Both are fixed, and seeds 800,001 to 805,500 pass at dc5a0c1.
@@ -73,7 +123,7 @@ No run had a wrong answer or lost an event, and `verify` always exited 0. In 2 B
 - **A fifth seed failed because the JVM could not create a thread,** and passes alone. Probably segment mappings, which wait for the collector, reached `vm.max_map_count`:
   a simulation had 13,500 of them at one moment, and real nodes under 850.
 
-## Changes to fault tests
+### Changes to fault tests
 
 | change | as strict as before? |
 | --- | --- |
