@@ -262,11 +262,18 @@ final class SourceRules {
                 new SourceVerification(report.requestSnapshotId(), report.result()))
             : state;
       }
-      case SourceStep.RequestResync(AbsentRows absentRows) ->
-          state
-              .changePhase(Phase.COPYING)
-              .withClaim(new Claim(claim.epoch() + 1, null, claim.generation(), absentRows))
-              .withHealth(health.update(null, 0, timeMillis));
+      case SourceStep.RequestResync(AbsentRows absentRows) -> {
+        // A restarted first copy does not stop at an absent row, so it needs the earlier choice.
+        boolean retainsChoice =
+            absentRows == AbsentRows.DEFAULT
+                && claim.absentRows() == AbsentRows.KEEP
+                && state.progress().position() == null;
+        AbsentRows choice = retainsChoice ? AbsentRows.KEEP : absentRows;
+        yield state
+            .changePhase(Phase.COPYING)
+            .withClaim(new Claim(claim.epoch() + 1, null, claim.generation(), choice))
+            .withHealth(health.update(null, 0, timeMillis));
+      }
       case SourceStep.RequestVerification _ ->
           state.withVerification(new SourceVerification(entry.snapshotId(), null));
     };

@@ -308,6 +308,28 @@ final class SourceTest {
     }
   }
 
+  @Test
+  void resyncDuringFirstCopyRetainsTheChoiceToKeepRows() throws Exception {
+    try (var fixture = startStreaming(KEEPING_DDL)) {
+      Map<RowKey, Row> allRows = new TreeMap<>(fixture.database.getRows());
+      fixture.database.commit(List.of(), Map.of());
+      fixture.database.slotGenerations.clear();
+      fixture.changeSchema("DROP SOURCE shop; " + KEEPING_DDL);
+      assertThat(fixture.waitUntilStopped()).contains("--absent-rows");
+      fixture.database.putRows(createRows(100, 300, 1));
+      allRows.putAll(fixture.database.getRows());
+      fixture.blockAfterCommits(
+          2, () -> fixture.proposeStep(new SourceStep.RequestResync(AbsentRows.KEEP)));
+
+      fixture.proposeStep(new SourceStep.RequestResync(AbsentRows.DEFAULT));
+      fixture.commitFault = Supplier::get;
+      fixture.startOwner();
+
+      waitUntil(() -> fixture.getStatus().state().equals("streaming"), TIMEOUT);
+      assertThat(fixture.readRows(fixture.getLatestId())).contains(allRows);
+    }
+  }
+
   private static void finishWithNextOwner(SourceFixture fixture) throws Exception {
     long epoch = fixture.getState().claim().epoch();
     fixture.commitFault =
