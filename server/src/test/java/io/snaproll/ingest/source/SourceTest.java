@@ -17,6 +17,7 @@ import io.snaproll.lake.SourceState.AbsentRows;
 import io.snaproll.lake.SourceStep;
 import io.snaproll.lake.SourceVerification;
 import io.snaproll.node.NodeSourceLake;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -263,6 +264,33 @@ final class SourceTest {
       assertThat(fixture.queryPage("tag=daily-2027-01-05", "v0", "v2")).isEmpty();
       assertThat(fixture.queryPage("tag=daily-2027-01-05.shop", "v2", "v0").orElseThrow())
           .hasSize(1);
+    }
+  }
+
+  /** Only the next entry creates the companion, and a read before it gets a final 404. */
+  @Test
+  @ExpectedFailure("the read at the end of the gap")
+  void dailyTagAnswersAsSoonAsItsGapHasEnded() throws Exception {
+    try (var fixture = startStreaming(SOURCE_DDL)) {
+      // An unrelated entry may precede one read, so there are several gaps.
+      for (int day = 1; day <= 9; day++) {
+        List<Row> rows = createRows(0, 200, day + 1);
+        fixture.blockAfterCommits(3, () -> fixture.database.putRows(rows));
+        String tagName = "daily-2027-01-0" + day;
+        fixture.propose(new Command.CreateTag(tagName, null));
+        long epoch = fixture.getState().claim().epoch();
+        fixture.commitFault =
+            commit ->
+                fixture.getState().claim().epoch() > epoch
+                    ? commit.get()
+                    : new CompletableFuture<>();
+        fixture.startOwner();
+        fixture.waitUntilEqual();
+
+        assertThat(fixture.queryPage("tag=" + tagName, "v0"))
+            .as("the read at the end of the gap")
+            .isPresent();
+      }
     }
   }
 
