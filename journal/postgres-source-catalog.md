@@ -9,7 +9,7 @@ that summed to 15,001 beside a lake that summed to 201, without a stop. The miss
 
 | option | verdict |
 | --- | --- |
-| An event trigger that logs DDL as a message | Exact, but it needs a superuser, and can be disabled without a trace. Not built. |
+| An event trigger that logs DDL as a message | Exact, but it needs a superuser. Built only for `ATTACH PARTITION`; see below. |
 | One hash of the catalog; stop at any difference | A prototype did this. It is safe, but `VACUUM FULL`, `SET DEFAULT`, `ADD COLUMN` and each new partition need an operator. |
 | A digest for each table, and a rule for each difference | **Chosen.** |
 
@@ -73,7 +73,18 @@ The log has no column numbers and no label OIDs. Two fixes tried to infer them, 
 Each rename replaces a catalog row, and the digest records an LSN after the last such change. A later transaction knew the present names. In an earlier one, a column's name is proved if
 only one index is possible for it, and a label's if it is the only new one of its type. Anything else causes a copy, whose digest starts without that LSN.
 
+## A partition that is attached and detached between two checks
+
+Without a change of its rows it leaves nothing in the catalog or the log, so no rule over the digest can find it. A source with a partitioned table therefore requires an event trigger.
+
+| option | verdict |
+| --- | --- |
+| Log all partitions at each DDL, and compare them with the position | `pg_partition_tree` would lock every partition inside the user's DDL. It also misses a known partition that is detached, changed, attached and detached again. |
+| Log only the links that the transaction wrote | **Chosen.** `ATTACH` already holds those locks, and other DDL logs nothing. |
+
+At the next check, a logged partition that is still attached is covered by the digest. The rows of any other are out of reach, so the source stops, or copies again under `resync`.
+The `xmin` of the trigger and of its function are in the position's hash, which reveals a trigger that was disabled and enabled again. The function catches its own errors and logs an empty message, which causes a copy.
+
 ## What remains
 
-A filled table that is attached and detached between two checks, without a change of its rows, leaves nothing in the catalog or the log. `PostgresCatalogTest` has it as an expected failure.
-Only an event trigger could report it. Before PostgreSQL 18, a `DROP EXPRESSION` shifts the indexes unnoticed, and could hide a swap of names in the same interval.
+A superuser can suppress the trigger without a trace, with `event_triggers = off` or in single-user mode. Before PostgreSQL 18, a `DROP EXPRESSION` shifts the indexes unnoticed, and could hide a swap of names in the same interval.

@@ -6,7 +6,6 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.google.common.base.Splitter;
 import io.snaproll.acceptance.source.PostgresFixture.Table;
-import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -222,13 +221,38 @@ final class PostgresCatalogTest {
     table.waitForRows(fixture.database.queryRows(table.expandNames("TABLE @_expected")));
   }
 
-  @Test
-  @ExpectedFailure("rows of the partition")
-  void keepsPartitionThatWasAttachedAndDetachedBetweenTwoChecks() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ATTACH_FILLED_TABLE + "; ALTER TABLE @ DETACH PARTITION @_c",
+        "SET LOCAL session_replication_role = replica; SAVEPOINT nested;"
+            + ATTACH_FILLED_TABLE
+            + "; DROP TABLE @_c",
+        """
+        CREATE TABLE @_c PARTITION OF @ DEFAULT PARTITION BY RANGE (id);
+        CREATE TABLE @_d (LIKE @ INCLUDING ALL); INSERT INTO @_d VALUES (200);
+        SET LOCAL ROLE shop_owner; ALTER TABLE @_c ATTACH PARTITION @_d DEFAULT; DROP TABLE @_d
+        """,
+        """
+        ALTER TABLE @ DETACH PARTITION @_a; UPDATE @_a SET amount = 0;
+        ALTER TABLE @ ATTACH PARTITION @_a DEFAULT; ALTER TABLE @ DETACH PARTITION @_a
+        """
+      })
+  void stopsWhenPartitionWasAttachedAndDetachedBetweenTwoChecks(String sql) {
     createSource(" WITH (dropped_partitions = 'keep')");
+    List<String> earlierRows = table.readLakeRows();
+    table.executeSql("BEGIN;" + sql + LAST_INSERT + "; COMMIT");
+    table.assertStops("removed before its rows were copied");
+    assertThat(table.readLakeRows()).isEqualTo(earlierRows);
+  }
+
+  @Test
+  void copiesAgainAfterAttachAndDetachIfDeclared() {
+    createSource(" WITH (dropped_partitions = 'resync')");
+    String slotName = table.fetchSlotName();
     table.executeSql(ATTACH_FILLED_TABLE + "; ALTER TABLE @ DETACH PARTITION @_c" + LAST_INSERT);
-    waitUntil("the last insert is in the lake", () -> table.readLakeRows().contains("150,1,null"));
-    assertThat(table.readLakeRows()).as("rows of the partition").contains("200,10,null");
+    table.waitUntilEqual();
+    assertThat(table.fetchSlotName()).isNotEqualTo(slotName);
   }
 
   /** A slash ends a transaction. An open DDL holds the node's check back until after the last. */
@@ -334,8 +358,12 @@ final class PostgresCatalogTest {
     table.createSource("id BIGINT NOT NULL PRIMARY KEY, c BIGINT");
   }
 
-  @Test
-  void stopsWhenKeptPartitionMovesToAnotherMappedTable() {
+  @ParameterizedTest
+  @CsvSource({
+    "'', @_a moved between two mapped tables",
+    "ALTER TABLE @_archive DETACH PARTITION @_a, removed before its rows were copied"
+  })
+  void stopsWhenKeptPartitionMovesToAnotherMappedTable(String lastSql, String expectedError) {
     table =
         fixture.createTable(
             PARTITIONED_TABLE
@@ -350,9 +378,10 @@ final class PostgresCatalogTest {
     table.executeSql(
         """
         ALTER TABLE @ DETACH PARTITION @_a;
-        ALTER TABLE @_archive ATTACH PARTITION @_a FOR VALUES FROM (0) TO (100)
-        """);
-    table.assertStops("@_a moved between two mapped tables");
+        ALTER TABLE @_archive ATTACH PARTITION @_a FOR VALUES FROM (0) TO (100);
+        """
+            + lastSql);
+    table.assertStops(expectedError);
   }
 
   @Test

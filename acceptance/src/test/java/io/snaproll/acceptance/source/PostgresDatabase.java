@@ -3,6 +3,9 @@ package io.snaproll.acceptance.source;
 import static io.snaproll.acceptance.harness.Waiting.waitUntil;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -57,6 +60,18 @@ public final class PostgresDatabase extends SourceDatabase {
         CREATE EVENT TRIGGER set_owner ON ddl_command_end WHEN TAG IN ('CREATE TABLE')
           EXECUTE FUNCTION set_owner()
         """);
+    installAttachTrigger();
+  }
+
+  /** Runs the statements of the manual. */
+  void installAttachTrigger() {
+    try {
+      String manual = Files.readString(Path.of("../docs/source-postgres.md"));
+      int start = manual.indexOf("CREATE SCHEMA IF NOT EXISTS snaproll_source");
+      executeSql(manual.substring(start, manual.indexOf("```", start)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Readers do not wait for this standby unless {@code synchronized_standby_slots} names it. */

@@ -10,7 +10,9 @@ import java.util.Set;
  * the {@code xmin} of a catalog row. It reveals a change even after that has been undone.
  *
  * @param tables in the order of the source's mappings
- * @param publicationHash covers the versions of the publication and of its list of tables
+ * @param publicationHash covers the versions of the publication and of its list of tables, and with
+ *     a partitioned table those of the {@link AttachTrigger}
+ * @param lacksTrigger whether a table is partitioned, and that trigger is not in effect
  * @param writerIds transactions that have begun to replace a row on which the decoding of the log
  *     depends. They may have aborted.
  * @param insertLsn the end of the log, after every commit that the snapshot sees
@@ -18,6 +20,7 @@ import java.util.Set;
 record Catalog(
     List<Catalog.Table> tables,
     long publicationHash,
+    boolean lacksTrigger,
     Set<Integer> writerIds,
     Visibility visibility,
     long insertLsn) {
@@ -33,6 +36,7 @@ record Catalog(
       TableMapping mapping,
       int oid,
       String quotedName,
+      boolean isPartitioned,
       int keyConstraintOid,
       List<Column> columns,
       List<Label> labels,

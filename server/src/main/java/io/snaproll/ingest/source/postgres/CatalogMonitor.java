@@ -1,8 +1,10 @@
 package io.snaproll.ingest.source.postgres;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.snaproll.ingest.source.CopyRequiredException;
 import io.snaproll.ingest.source.SourceStoppedException;
@@ -16,6 +18,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Checks that no DDL has changed rows behind the back of the transactions that a stream has read.
@@ -31,6 +35,7 @@ import java.util.Set;
  */
 final class CatalogMonitor {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
+  private static final Pattern ATTACHMENT_PATTERN = Pattern.compile("([0-9]{1,10}) ([0-9]{1,10})");
 
   private final Session session;
   private final CatalogReader reader;
@@ -43,6 +48,9 @@ final class CatalogMonitor {
 
   /** Likewise the OIDs of the tables that had an ambiguous column name. */
   private final Map<Integer, Long> ambiguousTables = new HashMap<>();
+
+  /** The OIDs of the leaves that were attached since the last check, by the OID of the table. */
+  private final SetMultimap<Integer, Integer> attachedLeaves = HashMultimap.create();
 
   private long lastCommitLsn;
   private Catalog catalog;
@@ -78,6 +86,18 @@ final class CatalogMonitor {
     usedLabels.putIfAbsent(label, lastCommitLsn);
   }
 
+  /** Records a message of the {@link AttachTrigger}, which may concern an unmapped table. */
+  void addAttachment(String content) {
+    Matcher matcher = ATTACHMENT_PATTERN.matcher(content);
+    if (matcher.matches()) {
+      attachedLeaves.put(
+          (int) Long.parseLong(matcher.group(1)), (int) Long.parseLong(matcher.group(2)));
+    } else if (catalog.tables().stream().anyMatch(Catalog.Table::isPartitioned)) {
+      throw new CopyRequiredException(
+          "the event trigger snaproll_attach failed to log an ALTER TABLE");
+    }
+  }
+
   /** Returns the table to which a relation of the log belongs or belonged. */
   Catalog.Table findTable(int leafOid) throws IOException, SQLException {
     int tableIndex = position.findTableIndex(leafOid);
@@ -93,6 +113,7 @@ final class CatalogMonitor {
   Position checkPosition(Position.Commit commit) throws IOException, SQLException {
     Catalog current = readSettledCatalog();
     Position newPosition = position.advance(commit, current, policy);
+    checkAttachments(current);
     List<Catalog.Leaf> newLeaves = position.listNewLeaves(current);
     if (!newLeaves.isEmpty()) {
       throw PartitionCopy.createRestart(newLeaves.getFirst());
@@ -101,6 +122,23 @@ final class CatalogMonitor {
     catalog = current;
     position = newPosition;
     return position;
+  }
+
+  /** The digest covers a leaf that is still attached. The rows of any other cannot be copied. */
+  private void checkAttachments(Catalog current) {
+    for (Catalog.Table table : current.tables()) {
+      for (int leafOid : attachedLeaves.get(table.oid())) {
+        if (!table.leaves().containsKey(leafOid)) {
+          String message =
+              "the partition with OID %s was attached to %s, and removed before its rows were copied"
+                  .formatted(Integer.toUnsignedString(leafOid), table.mapping());
+          throw policy == DroppedPartitionPolicy.RESYNC
+              ? new CopyRequiredException(message)
+              : new SourceStoppedException(message);
+        }
+      }
+    }
+    attachedLeaves.clear();
   }
 
   /** The digest misses names that were changed and changed back, or given to new labels. */

@@ -46,7 +46,8 @@ final class CatalogReader {
             .map(row -> row.getId(0))
             .toList();
     serverVersion = session.getServerVersion();
-    catalogSql = formatCatalogSql(mappings, tableOids, publications) + RESOLVE_SQL;
+    catalogSql =
+        formatCatalogSql(mappings, tableOids, publications) + AttachTrigger.STATE_SQL + RESOLVE_SQL;
   }
 
   /** Its results are tables, columns, enum labels, partitions, the publication and the snapshot. */
@@ -147,7 +148,7 @@ final class CatalogReader {
       TableMapping mapping = mappings.get(i);
       int oid = tableOids.get(i);
       List<Row> rows = tableRows.get(oid);
-      if (rows == null || results.get(6).get(i).getId(0) != oid) {
+      if (rows == null || results.get(7).get(i).getId(0) != oid) {
         throw new SourceStoppedException(
             "table %s does not exist, or was dropped, renamed or replaced".formatted(mapping));
       }
@@ -162,16 +163,33 @@ final class CatalogReader {
       List<Catalog.Label> labels = readLabels(columns, results.get(2), writerIds);
       tables.add(
           new Catalog.Table(
-              mapping, oid, table.getText(1), table.getId(3), columns, labels, leaves));
+              mapping,
+              oid,
+              table.getText(1),
+              table.getText(2).equals("p"),
+              table.getId(3),
+              columns,
+              labels,
+              leaves));
     }
-    for (Row row : results.get(4)) {
+    List<Row> versionRows = new ArrayList<>(results.get(4));
+    boolean needsTrigger = tables.stream().anyMatch(Catalog.Table::isPartitioned);
+    if (needsTrigger) {
+      versionRows.addAll(results.get(6));
+    }
+    for (Row row : versionRows) {
       writerIds.addAll(List.of(row.getId(1), row.getId(2)));
     }
     writerIds.remove(0);
-    long publicationHash = TableDigest.hashValues(results.get(4).stream().map(r -> r.getText(0)));
+    long publicationHash = TableDigest.hashValues(versionRows.stream().map(r -> r.getText(0)));
     Row state = results.get(5).getFirst();
     return new Catalog(
-        tables, publicationHash, writerIds, Visibility.parse(state.getText(0)), state.getLong(1));
+        tables,
+        publicationHash,
+        needsTrigger && !AttachTrigger.isInstalled(results.get(6)),
+        writerIds,
+        Visibility.parse(state.getText(0)),
+        state.getLong(1));
   }
 
   private static Map<Integer, List<Row>> groupByTable(List<Row> rows) {

@@ -1,5 +1,6 @@
 package io.snaproll.ingest.source.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -224,9 +225,13 @@ final class LogicalStream implements ChangeStream {
   private void readLogicalMessage(ByteBuffer message, ChangeSink sink)
       throws IOException, SQLException {
     message.position(message.position() + 1 + Long.BYTES);
-    RelationDecoder.readString(message);
+    String prefix = RelationDecoder.readString(message);
     message.position(message.position() + Integer.BYTES);
-    if (partitionCopy != null && partitionCopy.isMarker(message)) {
+    if (prefix.equals(AttachTrigger.MESSAGE_PREFIX)) {
+      if (state != State.UNPROVEN) {
+        monitor.addAttachment(UTF_8.decode(message).toString());
+      }
+    } else if (partitionCopy != null && partitionCopy.isMarker(message)) {
       partitionCopy.copyRemainingLeaves(sink);
       partitionCopy.close();
       partitionCopy = null;

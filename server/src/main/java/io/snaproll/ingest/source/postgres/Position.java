@@ -72,9 +72,11 @@ record Position(Position.Commit commit, long publicationHash, List<TableDigest> 
                 .formatted(leaf.quotedName()));
       }
     }
-    if (catalog.publicationHash() != publicationHash) {
+    if (catalog.lacksTrigger() || catalog.publicationHash() != publicationHash) {
+      boolean needsTrigger = catalog.tables().stream().anyMatch(Catalog.Table::isPartitioned);
       throw new SourceStoppedException(
-          "the source's publication was altered or dropped, so the log may not show all changes");
+          "the source's publication%s was altered or dropped, so the log may not show all changes"
+              .formatted(needsTrigger ? " or the event trigger snaproll_attach" : ""));
     }
     return new Position(newCommit, publicationHash, newTables);
   }

@@ -50,6 +50,9 @@ public final class PostgresConnector implements SourceConnector {
       Requirements.checkTables(session, catalog);
       // Refuses a position that would be too long.
       Position.createForCopy(0, catalog).format();
+      if (catalog.lacksTrigger()) {
+        AttachTrigger.install(session);
+      }
     }
   }
 

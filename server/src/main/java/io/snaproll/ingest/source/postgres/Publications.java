@@ -17,7 +17,7 @@ import java.util.List;
 final class Publications {
   static final String GUARD_SUFFIX = "_guard";
 
-  private static final String INSUFFICIENT_PRIVILEGE = "42501";
+  static final String INSUFFICIENT_PRIVILEGE = "42501";
 
   private final String name;
 
