@@ -350,6 +350,21 @@ final class PostgresCatalogTest {
     table.waitUntilEqual();
   }
 
+  /** Without its key, the table has two rows of one id, of which the delete must keep one. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "INSERT INTO @ VALUES (1, 99, 99); DELETE FROM @ WHERE c = 99;"})
+  void equalsTheTableAfterItsKeyWasDroppedAndAddedAgain(String writesWithoutKey) {
+    createSourceWithColumns("c integer, x integer");
+    table.executeSql(
+        """
+        ALTER TABLE @ REPLICA IDENTITY FULL; ALTER TABLE @ DROP CONSTRAINT %s_pkey; %s
+        ALTER TABLE @ ADD PRIMARY KEY (id); INSERT INTO @ VALUES (2, 2, 2)
+        """
+            .formatted(table.name, writesWithoutKey));
+    table.waitUntilEqual();
+    assertThat(table.readLakeRows()).containsExactly("1,-1", "2,2");
+  }
+
   private void createSourceWithColumns(String columns) {
     table =
         fixture.createTable(
