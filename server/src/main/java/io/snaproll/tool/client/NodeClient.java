@@ -277,23 +277,24 @@ public final class NodeClient {
       throws IOException, InterruptedException {
     String prefix = request.method() + " " + request.uri() + " failed: ";
     // A node sends nothing until it has read all partitions of an export, each under a timeout.
-    AtomicBoolean awaitsExport =
-        new AtomicBoolean(request.uri().getPath().contains("/v1/rollups/"));
+    boolean isExport = request.uri().getPath().contains("/v1/rollups/");
+    AtomicBoolean hasHead = new AtomicBoolean();
     Future<HttpResponse<String>> response =
         http.sendAsync(
             request,
             head -> {
-              awaitsExport.set(false);
+              hasHead.set(true);
               return handler.apply(head);
             });
     try {
       while (true) {
         long byteCount = receivedBytes.getAsLong();
+        boolean hadHead = hasHead.get();
         try {
           return response.get(idleTimeout.toSeconds(), TimeUnit.SECONDS);
         } catch (TimeoutException e) {
-          if (receivedBytes.getAsLong() == byteCount
-              && !(awaitsExport.get() && checkHealth("/health/live", idleTimeout))) {
+          boolean hasProgress = receivedBytes.getAsLong() != byteCount || hasHead.get() != hadHead;
+          if (!hasProgress && !(isExport && !hadHead && checkHealth("/health/live", idleTimeout))) {
             throw new IOException(prefix + "no data for " + idleTimeout.toSeconds() + " s", e);
           }
         }

@@ -29,6 +29,14 @@ class NodeClientTest {
     assertThat(downloadSlowExport(200, Duration.ofHours(1))).hasContent("n\n1\n");
   }
 
+  /** One idle timeout ends between the head and the body. */
+  @Test
+  void countsTheHeadOfAResponseAsProgress() throws Exception {
+    assertThat(
+            downloadExport(200, Duration.ofHours(1), Duration.ofSeconds(2), Duration.ofSeconds(2)))
+        .hasContent("n\n1\n");
+  }
+
   @Test
   void abandonsTheExportOfANodeThatIsNotLive() {
     assertThatIOException()
@@ -45,6 +53,12 @@ class NodeClientTest {
 
   private Path downloadSlowExport(int healthStatus, Duration exportTimeout)
       throws IOException, InterruptedException {
+    return downloadExport(healthStatus, exportTimeout, IDLE_TIMEOUT.multipliedBy(3), Duration.ZERO);
+  }
+
+  private Path downloadExport(
+      int healthStatus, Duration exportTimeout, Duration headDelay, Duration bodyDelay)
+      throws IOException, InterruptedException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
@@ -54,9 +68,11 @@ class NodeClientTest {
         "/v1/rollups",
         exchange -> {
           try (exchange) {
-            Uninterruptibles.sleepUninterruptibly(IDLE_TIMEOUT.multipliedBy(3));
+            Uninterruptibles.sleepUninterruptibly(headDelay);
             exchange.getResponseHeaders().set("Snapshot-Id", "1");
             exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().flush();
+            Uninterruptibles.sleepUninterruptibly(bodyDelay);
             exchange.getResponseBody().write("n\n1\n".getBytes(UTF_8));
           }
         });
