@@ -62,7 +62,7 @@ public final class MySqlDatabase extends SourceDatabase {
                 "--no-defaults",
                 "--datadir=" + getDataDirectory(serverIndex),
                 "--innodb-flush-method=nosync",
-                "--innodb-flush-log-at-trx-commit=0",
+                "--innodb-flush-log-at-trx-commit=2",
                 "--innodb-redo-log-capacity=16M"));
     if (IS_ROOT) {
       command.add("--user=root");
