@@ -2,7 +2,7 @@
 
 A full run took 24 to 39 minutes, and there was no smaller one. `bin/test` was one serial `clean verify`, and `server` had 4 JVMs on 32 cores.
 
-All times here are single runs on 32 cores that other builds and tests shared. The load average is given with each; CPU times are the more reliable. No run on an idle machine, and none of all of `acceptance`, was timed.
+All times here are single runs on 32 cores that other builds and tests shared. The load average is given with each; CPU times are the more reliable. No run had an idle host.
 
 ## Where the time went
 
@@ -31,7 +31,9 @@ About twenty classes were over half of that sum. The longest were `DebeziumRepla
 | The `build` stage | about 40 | 64 s | 245 s |
 | The `unit` stage with every class, and with `bench` | 90 to 170 | 454 s | 3,748 s |
 
-So `--quick` missed its 3 minutes on the overloaded machine. Its CPU time and its longest chain suggest about 2 minutes on an idle one.
+So `--quick` missed its 3 minutes on the overloaded machine. At a load of 10 before it, it took 145 s for 2,256 tests.
+
+The whole of `.ci/run` took 39 minutes beside other builds, at a load of 50 to 360. Its black-box stage took 29 of them, and 20,535 s of user CPU: 11 minutes of each core. That stage is now the limit, and most of its processes live for seconds.
 
 ## What failed
 
