@@ -408,7 +408,8 @@ public final class LakeState {
       case Command.RecordVerification report -> recordVerification(report, entry);
       case Command.ChangeSchema change -> changeSchema(change, entry);
       case Command.UpdateSource update -> sourceRules.execute(update, entry);
-      case Command.AdvanceBackfill step -> schemaChanges.advance(step, entry.snapshotId());
+      case Command.AdvanceBackfill step ->
+          schemaChanges.advance(step, entry.snapshotId(), rules.featureLevel());
       case Command.ReportBackfill report -> schemaChanges.report(report, entry.snapshotId());
       case Command.StartSplit(int newBucketId) -> {
         if (schemaChanges.tryStartSplit(newBucketId, entry.snapshotId())) {

@@ -82,14 +82,22 @@ final class SchemaChanges {
     return new Outcome.Applied();
   }
 
-  /** An entry takes one step of a view at most. */
-  Outcome advance(Command.AdvanceBackfill command, long entryId) {
-    Backfill backfill = findActiveBackfill(command.viewId());
-    if (backfill != null
-        && !backfill.hasAllSteps()
-        && command.stepIndex() == backfill.stepSnapshotIds().size()
-        && command.stepIndex() == backfill.countSteps(entryId - 1)) {
-      history = history.putBackfill(backfill.addStep(entryId), entryId);
+  /**
+   * An entry takes one step of a view at most. From feature level 4, the other views of its change
+   * take that step too.
+   */
+  Outcome advance(Command.AdvanceBackfill command, long entryId, int featureLevel) {
+    Backfill named = findActiveBackfill(command.viewId());
+    for (Backfill backfill : history.backfills().values()) {
+      if (named != null
+          && (backfill.viewId() == named.viewId()
+              || (featureLevel >= 4 && backfill.schemaVersion() == named.schemaVersion()))
+          && findActiveBackfill(backfill.viewId()) != null
+          && !backfill.hasAllSteps()
+          && command.stepIndex() == backfill.stepSnapshotIds().size()
+          && command.stepIndex() == backfill.countSteps(entryId - 1)) {
+        history = history.putBackfill(backfill.addStep(entryId), entryId);
+      }
     }
     return new Outcome.Applied();
   }
