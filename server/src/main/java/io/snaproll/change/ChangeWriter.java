@@ -73,12 +73,24 @@ public final class ChangeWriter {
     if (slots[slotIndex] == 0 || !tryAdd(slots[slotIndex], header, addends)) {
       int shardId =
           DimensionValue.computeShardId(contribution, view.shardDimensionIndex(), shardCount);
-      slots[slotIndex] = addEntry(pack(header, shardId), hash, time, addends);
-      if (++entryCount > slots.length / 2) {
-        growSlots();
-      }
+      putEntry(slotIndex, addEntry(pack(header, shardId), hash, time, addends));
     }
     return seriesKey.size() + addends.length * Long.BYTES;
+  }
+
+  /**
+   * Adds {@code weight}, which is negative for a retraction, to an error's count in every shard.
+   */
+  public void appendViewError(View view, ViewError error, long weight) {
+    seriesKey.clear();
+    int header = (view.id() << Changes.FLAG_BITS) | Changes.HAS_TIME_FLAG;
+    long[] addends = new long[view.accumulatorCount()];
+    addends[0] = weight;
+    int hash = (int) HashCommon.mix(pack(view.id(), error.id()));
+    int slotIndex = findSlotIndex(hash, view.id(), error.id());
+    if (slots[slotIndex] == 0 || !tryAdd(slots[slotIndex], header, addends)) {
+      putEntry(slotIndex, addEntry(pack(header, 0), hash, error.id(), addends));
+    }
   }
 
   /** Returns the heap that the groups occupy without their series keys. */
@@ -97,8 +109,14 @@ public final class ChangeWriter {
     ByteWriter record = new ByteWriter();
     for (int entry = 1, end; entry < entriesEnd; entry = end) {
       end = entry + SUMS + getLow(entry + HASH_AND_SUM_COUNT);
-      if (!isZero(entry + SUMS, end)) {
+      if (isZero(entry + SUMS, end)) {
+        continue;
+      }
+      int firstShardId = getLow(entry + HEADER_AND_SHARD_ID);
+      int endShardId = getLow(entry + KEY_OFFSET_AND_LENGTH) == 0 ? shardCount : firstShardId + 1;
+      for (int shardId = firstShardId; shardId < endShardId; shardId++) {
         record.clear();
+        record.writeUnsigned(shardId);
         writeRecord(entry, end, record);
         changes.writeUnsigned(record.size());
         changes.writeRaw(record.array(), 0, record.size());
@@ -161,6 +179,13 @@ public final class ChangeWriter {
     return entry;
   }
 
+  private void putEntry(int slotIndex, int entry) {
+    slots[slotIndex] = entry;
+    if (++entryCount > slots.length / 2) {
+      growSlots();
+    }
+  }
+
   private void growSlots() {
     int[] oldSlots = slots;
     slots = new int[oldSlots.length * 2];
@@ -178,7 +203,6 @@ public final class ChangeWriter {
   private void writeRecord(int entry, int end, ByteWriter record) {
     int header = getHigh(entry + HEADER_AND_SHARD_ID);
     int keyLength = getLow(entry + KEY_OFFSET_AND_LENGTH);
-    record.writeUnsigned(getLow(entry + HEADER_AND_SHARD_ID));
     record.writeUnsigned(header);
     record.writeUnsigned(keyLength);
     record.writeRaw(seriesKeys.array(), getHigh(entry + KEY_OFFSET_AND_LENGTH), keyLength);

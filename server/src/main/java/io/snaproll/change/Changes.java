@@ -18,10 +18,13 @@ import java.util.function.Predicate;
  *   <li>the row count's addend, unless it is 1.
  * </ol>
  *
- * <p>From feature level 4, a record may instead have the {@link RowChange}s for one operator
- * bucket. Its <em>destination id</em> stands in place of the shard id, and is at least the number
- * of shards. A 0 follows, and then each change: the arrangement id, the key and the other values,
- * each after its length, and the weight. In a chunk these records come first.
+ * <p>From feature level 4, a record with an empty series key counts a {@link ViewError}: its time
+ * is the error's id, and its row count the weight. Every shard gets one.
+ *
+ * <p>From that level, a record may instead have the {@link RowChange}s for one operator bucket. Its
+ * <em>destination id</em> stands in place of the shard id, and is at least the number of shards. A
+ * 0 follows, and then each change: the arrangement id, the key and the other values, each after its
+ * length, and the weight. In a chunk these records come first.
  */
 public final class Changes {
   /** Stands for a NULL time, and for the time of a view without one. It sorts last. */

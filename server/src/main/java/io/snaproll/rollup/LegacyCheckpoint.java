@@ -60,7 +60,7 @@ public final class LegacyCheckpoint {
         bucketWidth,
         layout.bucketWidth());
     byte[][] keys = new byte[reader.readUnsignedInt()][];
-    DimensionValue[] values = new DimensionValue[layout.view().dimensions().size()];
+    DimensionValue[] values = new DimensionValue[layout.view().storedDimensions().size()];
     for (int i = 0; i < keys.length; i++) {
       ByteReader key = new ByteReader(reader.readBytes());
       for (int dimension : layout.seriesDimensions()) {

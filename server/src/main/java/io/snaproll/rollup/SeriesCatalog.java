@@ -27,7 +27,7 @@ final class SeriesCatalog {
 
   SeriesCatalog(TableLayout layout) {
     this.layout = layout;
-    columns = new DimensionColumn[layout.view().dimensions().size()];
+    columns = new DimensionColumn[layout.view().storedDimensions().size()];
     Arrays.setAll(columns, _ -> new DimensionColumn());
   }
 

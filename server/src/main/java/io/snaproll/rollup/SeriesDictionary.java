@@ -156,7 +156,7 @@ final class SeriesDictionary {
     if (HashBuckets.isFull(buckets, seriesIndex + 1)) {
       buckets = HashBuckets.grow(buckets);
     }
-    DimensionValue[] values = new DimensionValue[layout.view().dimensions().size()];
+    DimensionValue[] values = new DimensionValue[layout.view().storedDimensions().size()];
     ByteReader reader = new ByteReader(key);
     for (int dimension : layout.seriesDimensions()) {
       values[dimension] =

@@ -84,7 +84,7 @@ public final class Slice {
    */
   public static byte @Nullable [] encodeBase(
       List<Shard> shards, View view, Key key, long snapshotId, int maxBytes) {
-    @Nullable DimensionFilter[] filters = new DimensionFilter[view.dimensions().size()];
+    @Nullable DimensionFilter[] filters = new DimensionFilter[view.storedDimensions().size()];
     if (key.shardValue() != null) {
       filters[view.shardDimensionIndex()] =
           new DimensionFilter.ValueList(new DimensionValue[] {key.shardValue()});

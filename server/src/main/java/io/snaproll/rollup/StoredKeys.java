@@ -46,7 +46,7 @@ final class StoredKeys {
 
   /** Returns the values of the series dimensions, by dimension index. */
   static DimensionValue[] decodeKey(TableLayout layout, byte[] key) {
-    DimensionValue[] values = new DimensionValue[layout.view().dimensions().size()];
+    DimensionValue[] values = new DimensionValue[layout.view().storedDimensions().size()];
     ByteReader reader = new ByteReader(key);
     reader.skip(Integer.BYTES);
     DimensionValue leadingValue = DimensionValue.read(reader);

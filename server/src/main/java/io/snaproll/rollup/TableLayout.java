@@ -46,7 +46,7 @@ record TableLayout(
 
   private static TableLayout create(View view, boolean totals) {
     int[] seriesDimensions =
-        IntStream.range(0, view.dimensions().size())
+        IntStream.range(0, view.storedDimensions().size())
             .filter(i -> i != view.timeDimensionIndex())
             .filter(i -> !totals || i != view.shardDimensionIndex())
             .toArray();

@@ -55,7 +55,14 @@ final class PlanBinder {
             aggregation,
             plan.isolatingDimensions(),
             textShareCount);
-    return new View(id, name, query, plan.shardDimensionIndex(), plan.unitDimensionIndex(), true);
+    View.Layout layout =
+        new View.Layout(
+            aggregation.projection().columns().size(),
+            plan.shardDimensionIndex(),
+            plan.unitDimensionIndex(),
+            -1,
+            -1);
+    return new View(id, name, query, layout, true);
   }
 
   private Rows bindSource(ViewPlan.Source source) {

@@ -36,30 +36,35 @@ public final class View {
       List<String> isolatingDimensions,
       int textShareCount) {}
 
+  /**
+   * The roles of the stored dimensions and accumulators, each of which has an accessor in {@link
+   * View}.
+   */
+  record Layout(
+      int declaredDimensionCount,
+      int shardDimensionIndex,
+      int unitDimensionIndex,
+      int rangeDimensionIndex,
+      int errorCountIndex) {}
+
   private final int id;
   private final String name;
   private final Query query;
-  private final int shardDimensionIndex;
-  private final int unitDimensionIndex;
+  private final Layout layout;
+  private final List<Column> dimensions;
   private final int timeDimensionIndex;
   private final boolean hasGroupLimit;
   private final Projection output;
 
-  View(
-      int id,
-      String name,
-      Query query,
-      int shardDimensionIndex,
-      int unitDimensionIndex,
-      boolean hasGroupLimit) {
+  View(int id, String name, Query query, Layout layout, boolean hasGroupLimit) {
     this.id = id;
     this.name = name;
     this.query = query;
+    this.layout = layout;
     this.hasGroupLimit = hasGroupLimit;
-    this.shardDimensionIndex = shardDimensionIndex;
-    this.unitDimensionIndex = unitDimensionIndex;
     output = query.aggregation().projection();
-    timeDimensionIndex = findTimeDimension(output.columns(), shardDimensionIndex);
+    dimensions = List.copyOf(storedDimensions().subList(0, layout.declaredDimensionCount()));
+    timeDimensionIndex = findTimeDimension(dimensions, layout.shardDimensionIndex());
   }
 
   private static int findTimeDimension(List<Column> dimensions, int shardDimensionIndex) {
@@ -125,8 +130,16 @@ public final class View {
     return query.isolatingDimensions().contains(dimensionName);
   }
 
-  /** Returns the grouping columns in SELECT order; there is at least one. */
+  /** Returns the declared grouping columns in SELECT order; none without a GROUP BY. */
   public List<Column> dimensions() {
+    return dimensions;
+  }
+
+  /**
+   * Returns the dimensions of a cell: the declared ones, and then the hidden ones, which no query
+   * names. There is at least one: a view without a GROUP BY has the hidden INTEGER 0.
+   */
+  public List<Column> storedDimensions() {
     return output.columns();
   }
 
@@ -144,13 +157,33 @@ public final class View {
     return output.accumulatorCount();
   }
 
+  /**
+   * Returns the accumulator that counts a cell's rows that overflowed, or -1. A read that covers a
+   * cell in which it is not 0 is refused. Only a view that has one can have a view-wide error.
+   */
+  public int errorCountIndex() {
+    return layout.errorCountIndex();
+  }
+
+  /** Returns an index of {@link #storedDimensions}. */
   public int shardDimensionIndex() {
-    return shardDimensionIndex;
+    return layout.shardDimensionIndex();
+  }
+
+  /**
+   * Returns the declared date or time dimension over whose ranges distinct counts are exact, or -1.
+   * With one, the last stored dimension is the <em>previous time</em>, which is NULL in ordinary
+   * cells. A value that occurs at time t, and last before that at time p, subtracts 1 from the
+   * distinct count of the cell (t, p). So the count over [a, b] is the sum of the cells with t in
+   * that range whose previous time is NULL or at least a.
+   */
+  public int rangeDimensionIndex() {
+    return layout.rangeDimensionIndex();
   }
 
   /** Returns the dimension across which measures must not be added, or -1. */
   public int unitDimensionIndex() {
-    return unitDimensionIndex;
+    return layout.unitDimensionIndex();
   }
 
   /** Returns the first date or timestamp dimension other than the shard dimension, or -1. */

@@ -68,8 +68,7 @@ final class ViewCompiler {
         id,
         name,
         query,
-        shardDimensionIndex,
-        unitDimensionIndex,
+        new View.Layout(dimensions.size(), shardDimensionIndex, unitDimensionIndex, -1, -1),
         ddlVersion >= SchemaDefinition.GROUP_LIMIT_DDL_VERSION);
   }
 

@@ -1,0 +1,21 @@
+package io.snaproll.change;
+
+/** A failure that belongs to no known group, and therefore refuses every read of its view. */
+public enum ViewError {
+  /** A condition, a key or a dimension overflowed. The row's retraction removes the error. */
+  OVERFLOW(0),
+
+  /** A many-to-many join exceeded its budget of pairs. */
+  JOIN_BUDGET(1);
+
+  private final int id;
+
+  ViewError(int id) {
+    this.id = id;
+  }
+
+  /** Returns the number that change records and shards store. */
+  public int id() {
+    return id;
+  }
+}
