@@ -88,7 +88,7 @@ final class AggregationCompiler {
     if (isCount) {
       boolean countsAll = call.operands().isEmpty() && condition == null;
       int countIndex = countsAll ? 0 : addAccumulator(Logic.isNotNull(argument));
-      measures.add(new Measure(name, ColumnType.BIGINT, Measure.Rule.SUM, countIndex, -1));
+      measures.add(new Measure(name, ColumnType.BIGINT, Measure.Rule.SUM, countIndex, -1, true));
       return;
     }
     ColumnType type =
@@ -97,7 +97,7 @@ final class AggregationCompiler {
             : ColumnType.decimal(TypeRules.MAX_PRECISION, argument.type().scale());
     int sumIndex = addAccumulator(argument);
     int nonNullCountIndex = argument.nullable() ? addAccumulator(Logic.isNotNull(argument)) : -1;
-    measures.add(new Measure(name, type, Measure.Rule.SUM, sumIndex, nonNullCountIndex));
+    measures.add(new Measure(name, type, Measure.Rule.SUM, sumIndex, nonNullCountIndex, false));
   }
 
   /** Returns the new accumulator's index; index 0 is the implicit row count. */

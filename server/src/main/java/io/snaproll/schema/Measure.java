@@ -5,9 +5,16 @@ package io.snaproll.schema;
  * says how the measure follows from them, and how the cells of a coarser group combine. Unless
  * {@code nonNullCountIndex} is -1, the value is NULL when that accumulator is 0. {@code type} gives
  * the scale; a sum can exceed 64 bits.
+ *
+ * @param isCount whether it counts rows or values, and so has no unit
  */
 public record Measure(
-    String name, ColumnType type, Rule rule, int accumulatorIndex, int nonNullCountIndex) {
+    String name,
+    ColumnType type,
+    Rule rule,
+    int accumulatorIndex,
+    int nonNullCountIndex,
+    boolean isCount) {
   /** The number of digits that an average has beyond the scale of its argument. */
   public static final int AVERAGE_EXTRA_SCALE = 6;
 
@@ -33,5 +40,10 @@ public record Measure(
 
     /** Stored like {@link #MINIMUM}, and exact only for one cell. */
     NONE
+  }
+
+  /** Returns whether the value is in the view's unit, if the view has a unit dimension. */
+  public boolean hasUnit() {
+    return !isCount && type.isNumeric();
   }
 }

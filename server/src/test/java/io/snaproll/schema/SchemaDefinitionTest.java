@@ -45,8 +45,8 @@ class SchemaDefinitionTest {
             new Column("reason", ColumnType.VARCHAR, true));
     assertThat(view.measures())
         .containsExactly(
-            new Measure("refund_count", ColumnType.BIGINT, Measure.Rule.SUM, 0, -1),
-            new Measure("refund_cents", ColumnType.BIGINT, Measure.Rule.SUM, 1, -1));
+            new Measure("refund_count", ColumnType.BIGINT, Measure.Rule.SUM, 0, -1, true),
+            new Measure("refund_cents", ColumnType.BIGINT, Measure.Rule.SUM, 1, -1, false));
     assertThat(
             List.of(
                 view.shardDimensionIndex(), view.timeDimensionIndex(), view.unitDimensionIndex()))
@@ -67,7 +67,8 @@ class SchemaDefinitionTest {
     assertThat(view.dimensions().get(1).type()).isEqualTo(ColumnType.TIMESTAMP);
     assertThat(view.timeBucketWidth()).isEqualTo(3_600_000_000L);
     assertThat(view.measures().get(2))
-        .isEqualTo(new Measure("exported_kwh", ColumnType.decimal(38, 3), Measure.Rule.SUM, 2, 3));
+        .isEqualTo(
+            new Measure("exported_kwh", ColumnType.decimal(38, 3), Measure.Rule.SUM, 2, 3, false));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.snaproll.runtime.WorkLimits;
+import io.snaproll.schema.Measure;
 import io.snaproll.schema.View;
 import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
@@ -260,16 +261,16 @@ public final class UnitChecker {
   private List<Quantity> listViewColumns(View view, UnitScope scope) {
     List<Quantity> columns =
         new ArrayList<>(Collections.nCopies(view.dimensions().size(), Quantity.DATA));
-    Quantity measure = Quantity.DATA;
+    Quantity amount = Quantity.DATA;
     if (view.unitDimensionIndex() >= 0) {
       Unit unit = findUnit(view, scope);
-      measure = Quantity.ofAmount(unit == null ? null : Amount.of(unit)).withProportionality(true);
+      amount = Quantity.ofAmount(unit == null ? null : Amount.of(unit)).withProportionality(true);
       columns.set(
           view.unitDimensionIndex(),
           Quantity.DATA.withValue(unit == null ? Unit.createConstant("", new Object()) : unit));
     }
-    for (int i = 0; i < view.measures().size(); i++) {
-      columns.add(view.formula().aggregates().get(i).countsRows() ? Quantity.COUNT : measure);
+    for (Measure measure : view.measures()) {
+      columns.add(measure.isCount() ? Quantity.COUNT : measure.hasUnit() ? amount : Quantity.DATA);
     }
     return columns;
   }
