@@ -33,14 +33,27 @@ The first list of harmless DDL was wrong in two ways:
 
 - `ADD FOREIGN KEY`, `ADD CHECK` and `PARTITION BY` use `ALGORITHM=COPY`, which recomputes stored columns in the session of the DDL. `DATE(ts)` moved by a day under another time zone, and 2027-02-31 became the zero date.
   With `old_alter_table`, which the log does not show, even `OPTIMIZE` does this. So only a named algorithm proves DDL on such a table harmless, and any other starts a copy.
-- The event of a prepared statement has the `sql_mode` and character set at `EXECUTE`, not those under which it was parsed. A statement is therefore also read under the other quoting rules, as UTF-8 and as Latin-1. If one of these readings is harmful, a copy starts.
+- The event of a prepared statement has the `sql_mode` and character set at `EXECUTE`, not those under which it was parsed. A statement is therefore also read under the other quoting rules, and in every character set that a client can use. If one of these readings is harmful, a copy starts.
+  UTF-8 and Latin-1 alone missed a `TRUNCATE` in all eight sets that were tried. Matching any non-ASCII name instead would have copied at each DDL in a database with Chinese table names.
 
 ## A wrong guess about savepoints
 
 I expected the log to keep the rows that `ROLLBACK TO` undoes if the transaction also wrote a non-transactional table, and built a buffer that spilled to disk for all rows after a savepoint.
 With row format and GTIDs, MySQL 9.6 removed the undone rows in every case that I tried: MyISAM and MEMORY tables, temporary tables, and triggers. I deleted the buffer. A logged `ROLLBACK TO` after rows of a mapped table stops the source.
 
-One case remains: if a statement fails after its function has created a temporary table, the undone rows stay in the log, with the same events and flags as committed ones.
+
+## A failed statement that used a temporary table
+
+If a statement fails after its function or trigger has created or dropped a temporary table, the undone rows stay in the log. On 9.6, a function that only drops one suffices, as does a trigger.
+
+| option | verdict |
+| --- | --- |
+| Recognize the events | They have the flags of committed ones. The transaction ends with `COMMIT` instead of an Xid event, but only if no other statement of it succeeded. |
+| Compare each old row with the lake | Finds the difference only when that row changes again. |
+| Read every changed row back | Any transaction could be affected, so the database would get a lookup for each change. Not built. |
+| Refuse a server that has such a program | **Chosen.** It costs the privileges `SHOW_ROUTINE` and `TRIGGER`. |
+
+Procedures with temporary tables are common, and the `sys` schema has seven, so only those count that a function or trigger can reach. A program can be created, used and dropped while no node reads, so its `CREATE` in the log starts a copy.
 
 ## MySQL 8.0
 

@@ -1,5 +1,7 @@
 package io.snaproll.ingest.source;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A cause that no retry removes. The source stops at its last commit until an operator runs {@code
  * source resync}. The message is stored in the lake, and names the cause and what to change.
@@ -11,7 +13,7 @@ public final class SourceStoppedException extends RuntimeException {
     super(message);
   }
 
-  public SourceStoppedException(String message, Throwable cause) {
+  public SourceStoppedException(String message, @Nullable Throwable cause) {
     super(message, cause);
   }
 }

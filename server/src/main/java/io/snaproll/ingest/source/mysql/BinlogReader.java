@@ -56,14 +56,14 @@ final class BinlogReader implements AutoCloseable {
   static final int END_OF_LOG = -1;
 
   static final int HEARTBEAT_MILLIS = 1_000;
+  static final int HEADER_BYTES = 19;
+  static final int CHECKSUM_BYTES = 4;
 
   private static final int TIMEOUT_MILLIS = 10_000;
   private static final int FIRST_EVENT_OFFSET = 4;
-  private static final int HEADER_BYTES = 19;
   private static final int TYPE_OFFSET = 4;
   private static final int SIZE_OFFSET = 9;
   private static final int END_POSITION_OFFSET = 13;
-  private static final int CHECKSUM_BYTES = 4;
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int COMPRESSION_TYPE_FIELD = 2;
 

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the server's settings and tables, and refuses what its binlog would not show. */
 final class Catalog {
@@ -180,7 +181,8 @@ final class Catalog {
     }
   }
 
-  private SourceStoppedException createPrivilegeError(String grant, ServerException cause)
+  /** {@code cause} is null if no statement was denied. */
+  SourceStoppedException createPrivilegeError(String grant, @Nullable ServerException cause)
       throws IOException {
     String account = connection.queryValue("SELECT CURRENT_USER()");
     int separatorIndex = account.lastIndexOf('@');

@@ -2,6 +2,7 @@ package io.snaproll.ingest.source.mysql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -39,6 +40,16 @@ final class CharacterSet {
           StandardCharsets.UTF_16LE,
           "utf32",
           StandardCharsets.UTF_32BE);
+
+  /** The sets without a table. Java's agree with MySQL's in the letters, but not in all symbols. */
+  private static final Map<String, String> APPROXIMATE_CHARSET_NAMES =
+      Map.of("ujis", "EUC-JP", "eucjpms", "x-eucJP-Open", "gb18030", "GB18030");
+
+  /** The letters that swe7 has in place of these symbols. */
+  private static final String SWEDISH_SYMBOLS = "@[\\]^{|}~";
+
+  private static final String SWEDISH_LETTERS = "ÉÄÖÅÜäöåü";
+  private static final char REPLACEMENT_CHARACTER = '\uFFFD';
   private static final int UNDEFINED = -1;
   private static final int BYTE_VALUE_COUNT = 256;
 
@@ -91,6 +102,49 @@ final class CharacterSet {
 
   boolean isUtf8() {
     return UTF_8.equals(charset);
+  }
+
+  boolean isAsciiSuperset() {
+    return isUtf8()
+        || APPROXIMATE_CHARSET_NAMES.containsKey(name)
+        || (codePoints.length > 0 && codePoints['['] == '[');
+  }
+
+  /**
+   * Decodes a statement in an {@linkplain #isAsciiSuperset ASCII superset}, whose literals may have
+   * any bytes. As in the server's lexer, only an ASCII byte that begins a character is a symbol.
+   */
+  String decodeStatement(byte[] bytes) {
+    if (codePoints.length == 0) {
+      return new String(
+          bytes, Charset.forName(APPROXIMATE_CHARSET_NAMES.getOrDefault(name, UTF_8.name())));
+    }
+    StringBuilder text = new StringBuilder(bytes.length);
+    for (int index = 0; index < bytes.length; ) {
+      int code = bytes[index++] & 0xFF;
+      if (codePoints[code] == UNDEFINED
+          && codePoints.length > BYTE_VALUE_COUNT
+          && index < bytes.length) {
+        int pair = code << Byte.SIZE | (bytes[index] & 0xFF);
+        if (codePoints[pair] != UNDEFINED) {
+          code = pair;
+          index++;
+        }
+      }
+      int codePoint = code <= Ascii.MAX ? code : codePoints[code];
+      text.append(
+          code > Ascii.MAX && codePoint <= Ascii.MAX ? REPLACEMENT_CHARACTER : (char) codePoint);
+    }
+    return text.toString();
+  }
+
+  /** In swe7 a backtick is the letter é, but only if it is doubled within a quoted name. */
+  static String decodeSwedishStatement(String bytes) {
+    String text = bytes.replace("``", "é");
+    for (int i = 0; i < SWEDISH_SYMBOLS.length(); i++) {
+      text = text.replace(SWEDISH_SYMBOLS.charAt(i), SWEDISH_LETTERS.charAt(i));
+    }
+    return text;
   }
 
   /** Returns whether two byte sequences decode to the same character. */

@@ -2,8 +2,10 @@ package io.snaproll.ingest.source.mysql;
 
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The server's character sets by collation id, each loaded at its first use. Not thread-safe. */
 final class CharacterSets {
@@ -24,6 +26,15 @@ final class CharacterSets {
       definitionsByCollationId.put(
           Integer.valueOf(row.get(0)), new Definition(row.get(1), Integer.parseInt(row.get(2))));
     }
+  }
+
+  /** Returns the sets in which a client can send statements, except swe7. */
+  List<CharacterSet> listAsciiSupersets() throws IOException {
+    Set<CharacterSet> sets = new LinkedHashSet<>();
+    for (int collationId : definitionsByCollationId.keySet()) {
+      sets.add(getByCollation(collationId));
+    }
+    return sets.stream().filter(CharacterSet::isAsciiSuperset).toList();
   }
 
   CharacterSet getByCollation(int collationId) throws IOException {

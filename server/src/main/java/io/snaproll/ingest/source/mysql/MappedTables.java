@@ -1,5 +1,6 @@
 package io.snaproll.ingest.source.mysql;
 
+import com.google.common.base.CharMatcher;
 import io.snaproll.ingest.source.SourceStoppedException;
 import io.snaproll.ingest.source.TableMapping;
 import java.util.HashMap;
@@ -48,6 +49,11 @@ final class MappedTables {
 
   @Nullable TableMapping findTable(String database, String table) {
     return mappingsByName.get(new TableName(foldCase(database), foldCase(table)));
+  }
+
+  boolean hasOnlyAsciiNames() {
+    return mappingsByName.keySet().stream()
+        .allMatch(name -> CharMatcher.ascii().matchesAllOf(name.database() + name.table()));
   }
 
   boolean containsDatabase(String database) {

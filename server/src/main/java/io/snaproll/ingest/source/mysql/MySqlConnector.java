@@ -27,6 +27,7 @@ public final class MySqlConnector implements SourceConnector {
     try (var _ = session.connection()) {
       session.catalog().checkCopySettings();
       session.readTables();
+      StoredPrograms.checkPrograms(session);
     }
   }
 

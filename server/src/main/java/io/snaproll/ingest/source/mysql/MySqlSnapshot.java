@@ -60,6 +60,7 @@ final class MySqlSnapshot implements SourceSnapshot {
         connections.add(session.openConnectionToSameServer());
       }
       GtidSet included = GtidSets.readVariable(first, "gtid_executed");
+      boolean callsProcedures = StoredPrograms.checkPrograms(session);
       List<SourceTable> tables = beginTransactions(session, connections);
       GtidSet later = GtidSets.readVariable(first, "gtid_executed");
       try (BinlogReader binlog = BinlogReader.scanLog(dumpConnection, excluded)) {
@@ -69,6 +70,8 @@ final class MySqlSnapshot implements SourceSnapshot {
                 "",
                 0,
                 binlog.getFile(),
+                CrashCheck.readStartSeconds(first),
+                callsProcedures,
                 tables.stream().anyMatch(SourceTable::hasCascades),
                 tables.stream()
                     .filter(SourceTable::isRebuildSensitive)

@@ -4,6 +4,7 @@ import com.github.shyiko.mysql.binlog.GtidSet;
 import com.google.common.base.Ascii;
 import io.snaproll.ingest.source.ChangeSink;
 import io.snaproll.ingest.source.ChangeStream;
+import io.snaproll.ingest.source.CopyRequiredException;
 import io.snaproll.ingest.source.SourceRow;
 import io.snaproll.ingest.source.SourceSnapshot;
 import io.snaproll.ingest.source.SourceStoppedException;
@@ -42,6 +43,7 @@ final class MySqlStream implements ChangeStream {
   private final MySqlPosition start;
   private final BinlogReader binlog;
   private final TransactionReader reader;
+  private final boolean mayHaveCrashed;
   private State state;
 
   /** The server's clock minus {@link System#nanoTime}, so that no wall clocks are compared. */
@@ -66,9 +68,12 @@ final class MySqlStream implements ChangeStream {
                   + " binlog_expire_logs_seconds")
               .formatted(formatDifference(purged, gtids)));
     }
+    long startSeconds = CrashCheck.readStartSeconds(connection);
+    mayHaveCrashed = CrashCheck.mayHaveCrashed(session, start, startSeconds);
     statusConnection = session.openConnectionToSameServer();
     if (start.lastGtid().isEmpty() || GtidSets.containsGtid(purged, start.lastGtid())) {
       requireFile(start.file());
+      requireNoCrash();
       state = State.IDLE;
     } else {
       gtids = GtidSets.subtractSet(connection, gtids, new GtidSet(start.lastGtid()));
@@ -78,7 +83,7 @@ final class MySqlStream implements ChangeStream {
     clockOffsetMicros = Long.parseLong(nowMicros) - System.nanoTime() / 1_000;
     lastCommitMicros = start.lastCommitMicros();
     binlog = BinlogReader.followLog(connection, gtids);
-    reader = session.createReader(binlog, partitionPolicy, start);
+    reader = session.createReader(binlog, partitionPolicy, start.withServerStart(startSeconds));
   }
 
   @Override
@@ -237,8 +242,17 @@ final class MySqlStream implements ChangeStream {
                   Instant.EPOCH.plus(header.originalCommitMicros(), ChronoUnit.MICROS),
                   Instant.EPOCH.plus(start.lastCommitMicros(), ChronoUnit.MICROS)));
     }
+    requireNoCrash();
     reader.skipTransaction(header);
     state = State.IDLE;
+  }
+
+  /** It follows the proof of continuity, because lost history needs an operator. */
+  private void requireNoCrash() {
+    if (mayHaveCrashed) {
+      throw new CopyRequiredException(
+          "the server may have crashed, after which its tables and its binlog can differ");
+    }
   }
 
   private String formatDifference(GtidSet minuend, GtidSet subtrahend) throws IOException {

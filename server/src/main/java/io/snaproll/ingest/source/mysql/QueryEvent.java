@@ -7,8 +7,9 @@ import com.google.common.base.CharMatcher;
 import io.snaproll.ingest.source.SourceStoppedException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Set;
 
 /**
  * A statement in the binlog, with the state of its session that decides how it is parsed.
@@ -73,13 +74,20 @@ record QueryEvent(String database, String bytes, long sqlMode, int clientCollati
    * Returns the other well-formed ways to split the statement. The event has the session's state at
    * EXECUTE, but the server parsed a prepared statement under the state at PREPARE.
    */
-  List<Tokens> listAlternativeTokens() {
-    if (CharMatcher.ascii().matchesAllOf(bytes) && !bytes.contains("\\")) {
-      return List.of();
+  List<Tokens> listAlternativeTokens(CharacterSets characterSets, boolean mapsOnlyAsciiNames)
+      throws IOException {
+    Set<String> texts = new LinkedHashSet<>();
+    byte[] encoded = bytes.getBytes(ISO_8859_1);
+    if (!CharMatcher.ascii().matchesAllOf(bytes)) {
+      for (CharacterSet characterSet : characterSets.listAsciiSupersets()) {
+        texts.add(characterSet.decodeStatement(encoded));
+      }
+    } else if (bytes.contains("\\")) {
+      texts.add(bytes);
     }
-    return Stream.of(bytes, new String(bytes.getBytes(ISO_8859_1), UTF_8))
-        .distinct()
-        .flatMap(sql -> Tokens.tokenizeInAllModes(sql).stream())
-        .toList();
+    if (!mapsOnlyAsciiNames) {
+      texts.add(CharacterSet.decodeSwedishStatement(bytes));
+    }
+    return texts.stream().flatMap(sql -> Tokens.tokenizeInAllModes(sql).stream()).toList();
   }
 }

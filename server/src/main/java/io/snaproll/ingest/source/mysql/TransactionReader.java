@@ -80,6 +80,8 @@ final class TransactionReader {
         lastHeader == null ? start.lastGtid() : lastHeader.gtid().toString(),
         lastHeader == null ? start.lastCommitMicros() : lastHeader.originalCommitMicros(),
         binlog.getFile().name().isEmpty() ? start.file() : binlog.getFile(),
+        start.serverStartSeconds(),
+        start.callsProcedures(),
         hasCascades,
         start.rebuildSensitiveTableIds(),
         List.copyOf(preparedXids));
@@ -298,7 +300,8 @@ final class TransactionReader {
     private void applyStatement(QueryEvent query) throws IOException {
       checkStatement(query.database(), query.tokenize(characterSets));
       try {
-        for (Tokens statement : query.listAlternativeTokens()) {
+        for (Tokens statement :
+            query.listAlternativeTokens(characterSets, tables.hasOnlyAsciiNames())) {
           checkStatement(query.database(), statement);
         }
       } catch (SourceStoppedException e) {
@@ -312,6 +315,7 @@ final class TransactionReader {
       StatementCheck check =
           new StatementCheck(
               tables, partitionPolicy, start.rebuildSensitiveTableIds(), database, statement);
+      StoredPrograms.checkDefinition(statement, start.callsProcedures());
       check.checkStatement();
       hasCascades |= check.addsCascade();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.snaproll.ingest.source.ChangeStream;
+import io.snaproll.ingest.source.CopyRequiredException;
 import io.snaproll.ingest.source.SourceConnector;
 import io.snaproll.ingest.source.SourceStoppedException;
 import java.io.IOException;
@@ -77,6 +78,38 @@ final class MySqlContinuityTest extends SharedServerTest {
     purgeOldFiles(server);
     follower.copyTable();
     server.executeSql(UPDATE);
+    assertThat(follower.assertStreamEqualsCopy()).contains("1|12");
+  }
+
+  /** The kill loses the redo log's buffer, which the server would write only after 1,000 s. */
+  @Test
+  void copiesAgainAfterCrashWithSettingThatWasRelaxedMeanwhile() throws Exception {
+    server.restartServer("--innodb-flush-log-at-trx-commit=1", "--sync-binlog=1");
+    Follower follower = followOrders("");
+    server.executeSql(
+        "SET GLOBAL innodb_flush_log_at_timeout = 1000, GLOBAL innodb_flush_log_at_trx_commit = 0,"
+            + " GLOBAL innodb_log_writer_threads = OFF; "
+            + UPDATE);
+    server.close();
+    server.startServer("--innodb-flush-log-at-trx-commit=1", "--sync-binlog=1");
+    server.restartServer();
+
+    assertThatThrownBy(follower::assertStreamEqualsCopy)
+        .isInstanceOf(CopyRequiredException.class)
+        .hasMessageContaining("crash");
+    follower.copyTable();
+    server.executeSql(UPDATE);
+    assertThat(follower.assertStreamEqualsCopy())
+        .isEqualTo(server.queryRows("SELECT id, cents FROM shop.orders"));
+  }
+
+  @Test
+  void continuesThroughRotationsAndCleanRestarts() throws Exception {
+    Follower follower = followOrders("");
+    server.executeSql(UPDATE + "; FLUSH BINARY LOGS; SET GLOBAL binlog_checksum = NONE");
+    server.restartServer();
+    server.executeSql(UPDATE);
+    server.restartServer();
     assertThat(follower.assertStreamEqualsCopy()).contains("1|12");
   }
 
@@ -174,15 +207,7 @@ final class MySqlContinuityTest extends SharedServerTest {
   void failsOverOnlyToReplicaWithSameHistory(@TempDir Path directory) throws Exception {
     try (MySqlServer primary = new MySqlServer(directory.resolve("primary"));
         MySqlServer replica = new MySqlServer(directory.resolve("replica"))) {
-      replica.queryRows(
-          "CHANGE REPLICATION SOURCE TO SOURCE_HOST='127.0.0.1', SOURCE_USER='root',"
-              + " SOURCE_AUTO_POSITION=1, SOURCE_PORT="
-              + primary.getPort());
-      replica.queryRows("START REPLICA");
-      primary.createShop();
-      primary.executeSql(
-          "CREATE TABLE orders (%s); INSERT INTO orders VALUES (1, 10)".formatted(COLUMNS));
-      waitForReplica(primary, replica);
+      startReplica(primary, replica);
       replica.executeSql("STOP REPLICA; ANALYZE TABLE orders; SET GLOBAL read_only = ON");
       primary.executeSql(UPDATE);
       Follower follower = new Follower(primary, "orders", COLUMNS).copyTable();
@@ -218,6 +243,34 @@ final class MySqlContinuityTest extends SharedServerTest {
       lateFollower.connection = replica.createSettings("");
       lateFollower.assertStreamStops("write to a replica");
     }
+  }
+
+  /** A replica that has crashed may have a GTID without its rows. */
+  @Test
+  void copiesAgainAfterFailoverToReplicaThatHasCrashed(@TempDir Path directory) throws Exception {
+    try (MySqlServer primary = new MySqlServer(directory.resolve("primary"));
+        MySqlServer replica = new MySqlServer(directory.resolve("replica"))) {
+      replica.close();
+      replica.startServer();
+      startReplica(primary, replica);
+      Follower follower = new Follower(primary, "orders", COLUMNS).copyTable();
+      follower.connection = replica.createSettings("");
+      assertThatThrownBy(follower::catchUp).isInstanceOf(CopyRequiredException.class);
+      assertThat(follower.copyTable().assertStreamEqualsCopy()).containsExactly("1|10");
+    }
+  }
+
+  /** Also creates {@code orders} with one row, and waits until the replica has it. */
+  private static void startReplica(MySqlServer primary, MySqlServer replica) throws IOException {
+    replica.queryRows(
+        "CHANGE REPLICATION SOURCE TO SOURCE_HOST='127.0.0.1', SOURCE_USER='root',"
+            + " SOURCE_AUTO_POSITION=1, SOURCE_PORT="
+            + primary.getPort());
+    replica.queryRows("START REPLICA");
+    primary.createShop();
+    primary.executeSql(
+        "CREATE TABLE orders (%s); INSERT INTO orders VALUES (1, 10)".formatted(COLUMNS));
+    waitForReplica(primary, replica);
   }
 
   /** Moves cents between rows, which it deletes and inserts again. Returns the commit count. */

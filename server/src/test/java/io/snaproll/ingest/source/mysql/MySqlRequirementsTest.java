@@ -39,6 +39,9 @@ final class MySqlRequirementsTest extends SharedServerTest {
           binlog_order_commits=ON ~ SET GLOBAL binlog_order_commits = OFF ~ SET GLOBAL binlog_order_commits = ON
           GRANT REPLICATION SLAVE ON *.* TO 'reader'@'%' ~ REVOKE REPLICATION SLAVE ON *.* FROM reader ~ GRANT REPLICATION SLAVE ON *.* TO reader
           GRANT REPLICATION CLIENT ~ REVOKE REPLICATION CLIENT ON *.* FROM reader ~ GRANT REPLICATION CLIENT ON *.* TO reader
+          GRANT SHOW_ROUTINE, TRIGGER ON *.* ~ REVOKE TRIGGER ON *.* FROM reader ~ GRANT TRIGGER ON *.* TO reader
+          GRANT SHOW_ROUTINE, TRIGGER ON *.* ~ REVOKE SHOW_ROUTINE ON *.* FROM reader ~ CREATE ROLE r; GRANT SHOW_ROUTINE ON *.* TO r; GRANT r TO reader; SET DEFAULT ROLE r TO reader
+          GRANT SHOW_ROUTINE, TRIGGER ON *.* ~ SET GLOBAL partial_revokes = ON; REVOKE TRIGGER ON shop.* FROM reader ~ GRANT TRIGGER ON shop.* TO reader; SET GLOBAL partial_revokes = OFF
           GRANT SELECT ON `shop`.`orders` ~ REVOKE SELECT ON shop.* FROM reader ~ GRANT SELECT ON shop.* TO reader
           ENGINE=InnoDB ~ ALTER TABLE orders ENGINE=MyISAM ~ ALTER TABLE orders ENGINE=InnoDB
           no table orders ~ RENAME TABLE orders TO t ~ RENAME TABLE t TO orders

@@ -40,7 +40,8 @@ final class MySqlServer implements AutoCloseable {
     try (MySqlConnection connection = openAdminConnection()) {
       connection.executeSql("CREATE DATABASE shop");
       connection.executeSql("CREATE USER %s IDENTIFIED BY '%s'".formatted(USER, PASSWORD));
-      connection.executeSql("GRANT REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO " + USER);
+      connection.executeSql(
+          "GRANT REPLICATION SLAVE, REPLICATION CLIENT, SHOW_ROUTINE, TRIGGER ON *.* TO " + USER);
       connection.executeSql("GRANT SELECT ON shop.* TO " + USER);
     }
   }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.shyiko.mysql.binlog.network.ServerException;
 import io.snaproll.ingest.source.CopyRequiredException;
+import io.snaproll.ingest.source.SourceStoppedException;
 import io.snaproll.schema.DroppedPartitionPolicy;
-import io.snaproll.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,6 +75,9 @@ final class MySqlStatementsTest extends SharedServerTest {
             + " UPDATE orders SET cents = 1; COMMIT",
         "BEGIN; CREATE TEMPORARY TABLE x (n INT); DELETE FROM orders; ROLLBACK",
         "SET NAMES latin1; ALTER TABLE orders COMMENT 'é'",
+        "ALTER TABLE orders ADD `备注` TEXT COMMENT '说明', ADD `примечание` INT; TRUNCATE other -- é",
+        "CREATE PROCEDURE p() BEGIN CREATE TEMPORARY TABLE x (n INT);DELETE FROM orders WHERE id ="
+            + " 1;END; CALL p",
         "CREATE TABLE x (n INT) COMMENT 'it\\'s a table, isn\\'t it'",
       })
   void continuesAfter(String script) throws Exception {
@@ -204,6 +207,31 @@ final class MySqlStatementsTest extends SharedServerTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "cp1251, заказы, latin1",
+    "koi8r, заказы, cp1251",
+    "gbk, 订单, latin1",
+    "sjis, 表, latin1",
+    "ujis, 注文, latin1",
+    "eucjpms, 注文, latin1",
+    "gb18030, 订单, latin1",
+    "swe7, räkning, utf8mb4"
+  })
+  void copiesAgainAfterDdlThatWasPreparedInAnyCharacterSet(
+      String preparedSet, String name, String executedSet) throws Exception {
+    server.executeSql(
+        "CREATE TABLE %1$s (%2$s); INSERT INTO %1$s VALUES (1, 1)".formatted(name, COLUMNS));
+    Follower follower = new Follower(server, name, COLUMNS).copyTable();
+    server.executeSql(
+        """
+        SET @name = '%s'; SET NAMES %s; SET @s = CONCAT('TRUNCATE `', @name, '`');
+        PREPARE s FROM @s; SET NAMES %s; EXECUTE s\
+        """
+            .formatted(name, preparedSet, executedSet));
+    assertCopyRepairs(follower, "SELECT id, cents FROM shop." + name);
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "ALTER TABLE t ADD CHECK (id > 0)",
@@ -247,24 +275,39 @@ final class MySqlStatementsTest extends SharedServerTest {
   }
 
   /** MySQL logs the undone DELETE exactly like a committed one, so its own replicas differ too. */
-  @Test
-  @ExpectedFailure("could not find")
-  void ignoresRowsOfFailedFunctionThatCreatedTemporaryTable() throws Exception {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      textBlock =
+          """
+          function shop.f ~ CREATE FUNCTION f() RETURNS INT DETERMINISTIC BEGIN CREATE TEMPORARY TABLE x (n INT);RETURN 1;END ~ DO 1
+          function shop.f ~ CREATE FUNCTION f() RETURNS INT DETERMINISTIC BEGIN DROP /*!50000 TEMPORARY */ TABLE IF EXISTS x;RETURN 1;END ~ DO 1
+          trigger shop.t ~ CREATE TRIGGER t AFTER DELETE ON orders FOR EACH ROW CREATE TEMPORARY TABLE x (n INT) ~ CREATE FUNCTION f() RETURNS INT DETERMINISTIC RETURN 1
+          function shop.f ~ CREATE PROCEDURE q() create temporary table x (n INT) ~ CREATE PROCEDURE p() CALL Q; CREATE FUNCTION f() RETURNS INT DETERMINISTIC BEGIN CALL /* c */ `shop` . `P`();RETURN 1;END
+          """)
+  void refusesProgramWhoseFailedStatementStaysInBinlog(
+      String expectedProgram, String laterScript, String earlierScript) throws Exception {
+    server.executeSql(earlierScript);
     Follower follower = followOrders("");
     server.executeSql(
-        """
-        CREATE FUNCTION f() RETURNS INT DETERMINISTIC BEGIN DELETE FROM orders WHERE id = 1;\
-        CREATE TEMPORARY TABLE x (n INT);INSERT INTO orders (id) VALUES (2);RETURN 1;END\
-        """);
+        laterScript
+            + "; CREATE FUNCTION fail() RETURNS INT DETERMINISTIC BEGIN DELETE FROM orders WHERE id"
+            + " = 1;INSERT INTO orders (id) VALUES (f() + 1);RETURN 1;END");
     try (MySqlConnection connection = server.openAdminConnection()) {
       connection.executeSql("BEGIN");
       connection.executeSql("UPDATE shop.orders SET cents = 7");
-      assertThatThrownBy(() -> connection.executeSql("SELECT shop.f()"))
-          .isInstanceOf(ServerException.class);
+      assertThatThrownBy(() -> connection.executeSql("SELECT shop.fail()"))
+          .hasMessageContaining("Duplicate entry");
       connection.executeSql("COMMIT");
     }
-    follower.catchUp();
-    assertThat(follower.listRows()).containsExactly("1|7", "2|7", "3|7");
+
+    assertThatThrownBy(() -> follower.streamUntil(_ -> follower.listRows().contains("2|7")))
+        .as("rows %s", follower.listRows())
+        .isInstanceOf(CopyRequiredException.class);
+    assertThat(follower.listRows()).containsExactly("1|10", "2|20", "3|30");
+    assertThatThrownBy(follower::copyTable)
+        .isInstanceOf(SourceStoppedException.class)
+        .hasMessageContainingAll(expectedProgram, "temporary table");
   }
 
   /** The event of one row exceeds a packet, and so does the compressed transaction. */
