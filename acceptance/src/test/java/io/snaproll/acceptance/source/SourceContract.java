@@ -117,8 +117,12 @@ abstract class SourceContract {
       waitForProgress(workload);
 
       database.signalServer(SourceDatabase.PRIMARY, "STOP");
-      Waiting.sleepMillis(PAUSE_MILLIS);
-      database.signalServer(SourceDatabase.PRIMARY, "CONT");
+      try {
+        Waiting.sleepMillis(PAUSE_MILLIS);
+        checker.checkNewSnapshots();
+      } finally {
+        database.signalServer(SourceDatabase.PRIMARY, "CONT");
+      }
       waitForProgress(workload);
 
       database.killServer(SourceDatabase.PRIMARY);
