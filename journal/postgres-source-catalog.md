@@ -85,6 +85,17 @@ Without a change of its rows it leaves nothing in the catalog or the log, so no 
 At the next check, a logged partition that is still attached is covered by the digest. The rows of any other are out of reach, so the source stops, or copies again under `resync`.
 The `xmin` of the trigger and of its function are in the position's hash, which reveals a trigger that was disabled and enabled again. The function catches its own errors and logs an empty message, which causes a copy.
 
-## What remains
+The first trigger fired only at `ALTER TABLE` of a parent. A second test created an unlogged partition, filled it and dropped it, and the source went on; so it did with `SET UNLOGGED` of a new partition, and within `CREATE SCHEMA`.
+The trigger now fires at all DDL, and also logs a partition that is unlogged or foreign.
 
-A superuser can suppress the trigger without a trace, with `event_triggers = off` or in single-user mode. Before PostgreSQL 18, a `DROP EXPRESSION` shifts the indexes unnoticed, and could hide a swap of names in the same interval.
+`event_triggers = off` for the server, the database or a role is in the catalog, and stops the source. In one superuser's session, or in single-user mode, it leaves nothing: the link is deleted, the table may be dropped, and pgoutput decodes no catalog change. The manual makes that a requirement.
+
+## `DROP EXPRESSION` before PostgreSQL 18
+
+A generated column is not published there, so `DROP EXPRESSION` shifts the later indexes by one. On version 17, a swap of two names before it gave the lake the wrong column, and without a swap it stopped the source for no reason.
+The catalog does not say that a column was generated, so each one that was altered since the slot's oldest transaction may be absent from a message. That alone would make `SET DEFAULT` cost a copy.
+But a message that has as many columns as are possible lacks none, which proves every index.
+
+## Another numeric type
+
+`ALTER COLUMN ... TYPE bigint` cannot be told from the same with `USING`, so it starts a copy, as `MODIFY` does in MySQL. Causes to stop are checked first, or that copy would delete the rows of a dropped partition against the policy.

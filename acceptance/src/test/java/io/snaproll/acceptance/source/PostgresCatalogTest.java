@@ -69,7 +69,8 @@ final class PostgresCatalogTest {
     return List.of(
         arguments("TRUNCATE @_a", "@_a was truncated"),
         arguments("TRUNCATE @", "was truncated"),
-        arguments("ALTER TABLE @ ALTER amount TYPE bigint USING amount * 100", "another type"),
+        arguments("ALTER TABLE @ ALTER status TYPE text USING 'other'", "another type"),
+        arguments("DROP TABLE @_a; ALTER TABLE @ ALTER amount TYPE bigint", "dropped_partitions"),
         arguments("ALTER TABLE @ ALTER amount TYPE integer USING amount * 100", "rewritten"),
         arguments("ALTER TABLE @ DROP amount; ALTER TABLE @ ADD amount integer", "was dropped"),
         arguments(
@@ -128,7 +129,7 @@ final class PostgresCatalogTest {
         arguments(
             "TRUNCATE @_a;"
                 + ATTACH_FILLED_TABLE
-                + "; ALTER TABLE @ ALTER amount TYPE bigint USING amount * 100",
+                + "; ALTER TABLE @ ALTER amount TYPE integer USING amount * 100",
             "@"));
   }
 
@@ -185,6 +186,20 @@ final class PostgresCatalogTest {
     assertThat(table.fetchSlotName()).isEqualTo(slotName);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE @ ALTER c TYPE bigint; UPDATE @ SET c = 5000000000",
+        "UPDATE @ SET c = 3; ALTER TABLE @ ALTER c TYPE bigint USING c * 100",
+        "ALTER TABLE @ ALTER c TYPE numeric(18)",
+        "ALTER TABLE @ ALTER id TYPE numeric; UPDATE @ SET id = 5000000000"
+      })
+  void copiesAgainAfterNumberIsWidened(String sql) {
+    createSourceWithColumns("c integer, x integer");
+    table.executeSql(sql + "; INSERT INTO @ VALUES (2, 2, 2)");
+    table.waitUntilEqual();
+  }
+
   @Test
   void copiesAgainWhenTheLakeAddsColumn() {
     createSource("");
@@ -236,6 +251,18 @@ final class PostgresCatalogTest {
         """
         ALTER TABLE @ DETACH PARTITION @_a; UPDATE @_a SET amount = 0;
         ALTER TABLE @ ATTACH PARTITION @_a DEFAULT; ALTER TABLE @ DETACH PARTITION @_a
+        """,
+        """
+        CREATE UNLOGGED TABLE @_c PARTITION OF @ DEFAULT; INSERT INTO @ VALUES (200);
+        DROP TABLE @_c
+        """,
+        """
+        CREATE TABLE @_c PARTITION OF @ DEFAULT; ALTER TABLE @_c SET UNLOGGED;
+        INSERT INTO @ VALUES (200); ALTER TABLE @ DETACH PARTITION @_c
+        """,
+        """
+        CREATE SCHEMA scratch CREATE UNLOGGED TABLE c PARTITION OF @ DEFAULT;
+        INSERT INTO @ VALUES (200); DROP SCHEMA scratch CASCADE
         """
       })
   void stopsWhenPartitionWasAttachedAndDetachedBetweenTwoChecks(String sql) {

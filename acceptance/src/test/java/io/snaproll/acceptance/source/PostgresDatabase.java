@@ -14,7 +14,16 @@ public final class PostgresDatabase extends SourceDatabase {
   /** The id of the account and group nobody; PostgreSQL refuses to run as root. */
   private static final String UNPRIVILEGED_ID = "65534";
 
-  public PostgresDatabase() throws IOException {}
+  /** A directory with its trailing slash, or empty for the programs on the PATH. */
+  private final String programPrefix;
+
+  public PostgresDatabase() throws IOException {
+    this("");
+  }
+
+  PostgresDatabase(String programPrefix) throws IOException {
+    this.programPrefix = programPrefix;
+  }
 
   @Override
   public String getName() {
@@ -139,7 +148,8 @@ public final class PostgresDatabase extends SourceDatabase {
           List.of(
               "setpriv", "--reuid", UNPRIVILEGED_ID, "--regid", UNPRIVILEGED_ID, "--clear-groups"));
     }
-    command.addAll(List.of(program, "-D", getDataDirectory(serverIndex).toString()));
+    command.addAll(
+        List.of(programPrefix + program, "-D", getDataDirectory(serverIndex).toString()));
     command.addAll(List.of(arguments));
     return command;
   }

@@ -19,7 +19,12 @@ final class PostgresFixture implements AutoCloseable {
   private final Semaphore sourcePermits = new Semaphore(8);
 
   PostgresFixture(String name, String... nodeJavaOptions) throws IOException {
-    database = createDatabase();
+    this(createDatabase(), name, nodeJavaOptions);
+  }
+
+  PostgresFixture(PostgresDatabase database, String name, String... nodeJavaOptions)
+      throws IOException {
+    this.database = database;
     database.startPrimary();
     cluster =
         new SourceCluster(

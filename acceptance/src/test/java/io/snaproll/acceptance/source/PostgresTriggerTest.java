@@ -2,6 +2,7 @@ package io.snaproll.acceptance.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.acceptance.harness.Waiting;
 import io.snaproll.acceptance.source.PostgresFixture.Table;
 import java.io.IOException;
 import org.junit.jupiter.api.AutoClose;
@@ -79,6 +80,36 @@ final class PostgresTriggerTest {
     table.executeSql(sql + "; INSERT INTO @ VALUES (2, 2)");
     table.assertStops("event trigger snaproll_attach");
     assertThat(table.readLakeRows()).containsExactly("1,1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SYSTEM", "DATABASE postgres", "ROLE postgres"})
+  void stopsWhileSettingDisablesEventTriggers(String scope) {
+    table = fixture.createTable(PARTITIONED_TABLE);
+    table.createSource(LAKE_COLUMNS);
+    try {
+      table.executeSql("ALTER %s SET event_triggers = off".formatted(scope));
+      waitForEventTriggers("off");
+      table.executeSql(
+          """
+          CREATE TABLE @_b (LIKE @); INSERT INTO @_b VALUES (2, 2);
+          ALTER TABLE @ ATTACH PARTITION @_b FOR VALUES IN (2); DROP TABLE @_b;
+          INSERT INTO @ VALUES (3, 3)
+          """);
+      table.assertStops("event_triggers");
+      assertThat(table.readLakeRows()).containsExactly("1,1");
+    } finally {
+      table.executeSql("ALTER %s RESET event_triggers".formatted(scope));
+      waitForEventTriggers("on");
+    }
+    fixture.cluster.resync(table.name);
+    table.waitUntilEqual();
+  }
+
+  private void waitForEventTriggers(String value) {
+    table.executeSql("SELECT pg_reload_conf()");
+    Waiting.waitUntil(
+        "event_triggers=" + value, () -> table.executeSql("SHOW event_triggers").equals(value));
   }
 
   @Test

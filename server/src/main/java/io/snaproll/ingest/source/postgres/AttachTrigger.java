@@ -7,8 +7,9 @@ import java.sql.SQLException;
 import java.util.List;
 
 /**
- * The event trigger that logs each ATTACH PARTITION, of which the catalog has no trace after a
- * DETACH. All sources of a database share it, so none drops it.
+ * The event trigger that logs each ATTACH PARTITION, and each partition that becomes unlogged or
+ * foreign. The log lacks their rows, and the catalog has no trace of them after a DETACH. All
+ * sources of a database share it, so none drops it.
  *
  * <p>It writes one transactional message for each attached leaf and each of its new ancestors: the
  * ancestor's OID, a space, and the leaf's OID. It may repeat a leaf that is still attached. The
@@ -17,13 +18,23 @@ import java.util.List;
 final class AttachTrigger {
   static final String MESSAGE_PREFIX = "snaproll_attach";
 
-  /** The versions, the two writers, whether it fires at each ALTER TABLE, and the body. */
+  /** The versions, the two writers, whether it fires at each DDL, and the body. */
   static final String STATE_SQL =
       """
       SELECT concat_ws(' ', e.oid, e.xmin, p.oid, p.xmin), e.xmax, p.xmax,
-        evtenabled = 'A' AND evtevent = 'ddl_command_end' AND evttags = '{"ALTER TABLE"}'
+        evtenabled = 'A' AND evtevent = 'ddl_command_end' AND evttags IS NULL
           AND prosecdef AND proconfig = '{"search_path=pg_catalog, pg_temp"}', prosrc
       FROM pg_event_trigger e JOIN pg_proc p ON p.oid = evtfoid WHERE evtname = 'snaproll_attach';
+      """;
+
+  /** Has a row for each scope in which the sessions of this database start without the trigger. */
+  static final String DISABLING_SETTINGS_SQL =
+      """
+      SELECT CASE WHEN setrole <> 0 THEN 'role ' || setrole::regrole ELSE 'the database' END
+      FROM pg_db_role_setting, unnest(setconfig) AS setting
+      WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+        AND setting ~* '^event_triggers=(of|f|n|0)'
+      UNION ALL SELECT 'the server' WHERE current_setting('event_triggers', true) = 'off';
       """;
 
   /**
@@ -34,9 +45,13 @@ final class AttachTrigger {
       """
       BEGIN
         PERFORM pg_logical_emit_message(true, 'snaproll_attach', a.relid::oid || ' ' || t.relid::oid)
-        FROM pg_event_trigger_ddl_commands() c JOIN pg_inherits i ON i.inhparent = c.objid,
+        FROM pg_event_trigger_ddl_commands() c JOIN pg_class r ON r.oid = c.objid AND r.tableoid = c.classid,
+          LATERAL (
+            SELECT * FROM pg_inherits WHERE inhparent = r.oid AND age(xmin) <= 0
+            UNION ALL
+            SELECT * FROM pg_inherits WHERE inhrelid = r.oid AND (r.relpersistence = 'u' OR r.relkind = 'f')) i,
           pg_partition_ancestors(i.inhparent) a, pg_partition_tree(i.inhrelid) t
-        WHERE age(i.xmin) <= 0 AND NOT i.inhdetachpending AND t.isleaf;
+        WHERE NOT i.inhdetachpending AND t.isleaf;
       EXCEPTION WHEN OTHERS THEN
         PERFORM pg_logical_emit_message(true, 'snaproll_attach', '');
       END
@@ -49,7 +64,7 @@ final class AttachTrigger {
       DROP FUNCTION IF EXISTS snaproll_source.log_attach CASCADE;
       CREATE FUNCTION snaproll_source.log_attach() RETURNS event_trigger LANGUAGE plpgsql
         SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$ %s $$;
-      CREATE EVENT TRIGGER snaproll_attach ON ddl_command_end WHEN TAG IN ('ALTER TABLE')
+      CREATE EVENT TRIGGER snaproll_attach ON ddl_command_end
         EXECUTE FUNCTION snaproll_source.log_attach();
       ALTER EVENT TRIGGER snaproll_attach ENABLE ALWAYS;
       """

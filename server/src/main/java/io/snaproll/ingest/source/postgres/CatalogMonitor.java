@@ -94,7 +94,7 @@ final class CatalogMonitor {
           (int) Long.parseLong(matcher.group(1)), (int) Long.parseLong(matcher.group(2)));
     } else if (catalog.tables().stream().anyMatch(Catalog.Table::isPartitioned)) {
       throw new CopyRequiredException(
-          "the event trigger snaproll_attach failed to log an ALTER TABLE");
+          "the event trigger snaproll_attach failed to log a statement");
     }
   }
 

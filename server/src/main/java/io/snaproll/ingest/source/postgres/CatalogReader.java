@@ -47,7 +47,10 @@ final class CatalogReader {
             .toList();
     serverVersion = session.getServerVersion();
     catalogSql =
-        formatCatalogSql(mappings, tableOids, publications) + AttachTrigger.STATE_SQL + RESOLVE_SQL;
+        formatCatalogSql(mappings, tableOids, publications)
+            + AttachTrigger.STATE_SQL
+            + AttachTrigger.DISABLING_SETTINGS_SQL
+            + RESOLVE_SQL;
   }
 
   /** Its results are tables, columns, enum labels, partitions, the publication and the snapshot. */
@@ -148,7 +151,7 @@ final class CatalogReader {
       TableMapping mapping = mappings.get(i);
       int oid = tableOids.get(i);
       List<Row> rows = tableRows.get(oid);
-      if (rows == null || results.get(7).get(i).getId(0) != oid) {
+      if (rows == null || results.get(8).get(i).getId(0) != oid) {
         throw new SourceStoppedException(
             "table %s does not exist, or was dropped, renamed or replaced".formatted(mapping));
       }
@@ -175,6 +178,11 @@ final class CatalogReader {
     List<Row> versionRows = new ArrayList<>(results.get(4));
     boolean needsTrigger = tables.stream().anyMatch(Catalog.Table::isPartitioned);
     if (needsTrigger) {
+      if (!results.get(7).isEmpty()) {
+        throw new SourceStoppedException(
+            "event_triggers is off for %s, so the log may not show an attached partition; reset it"
+                .formatted(results.get(7).getFirst().getText(0)));
+      }
       versionRows.addAll(results.get(6));
     }
     for (Row row : versionRows) {

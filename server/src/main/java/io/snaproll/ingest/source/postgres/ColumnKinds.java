@@ -1,10 +1,19 @@
 package io.snaproll.ingest.source.postgres;
 
 import io.snaproll.ingest.source.SourceColumn.Kind;
+import java.util.Set;
+import org.postgresql.core.Oid;
 
 /** PostgreSQL's types whose text depends only on the value and the settings of {@link Sessions}. */
 final class ColumnKinds {
+  private static final Set<Integer> NUMBER_OIDS = Set.of(Oid.INT2, Oid.INT4, Oid.INT8, Oid.NUMERIC);
+
   private ColumnKinds() {}
+
+  /** Returns one OID for all exact numbers, and {@code typeOid} for any other type. */
+  static int getFamilyOid(int typeOid) {
+    return NUMBER_OIDS.contains(typeOid) ? Oid.NUMERIC : typeOid;
+  }
 
   /** {@code typeName} is the {@code typname} of a base type. */
   static Kind findKind(String typeName) {

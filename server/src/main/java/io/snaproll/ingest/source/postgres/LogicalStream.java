@@ -250,7 +250,11 @@ final class LogicalStream implements ChangeStream {
       if (!decoder.checkColumnOrder(session, oid, slotName)) {
         monitor.addAmbiguousTable(table);
       }
-      decoder.checkColumnTypes(session);
+      if (!decoder.checkColumnTypes(session)) {
+        // The catalog may show a cause to stop, which takes precedence.
+        monitor.checkPosition(lastCommit);
+        throw TableDigest.createNumberTypeError(table);
+      }
       decoders.put(oid, decoder);
     }
     return decoder;

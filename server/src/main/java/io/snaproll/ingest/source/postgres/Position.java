@@ -116,7 +116,7 @@ record Position(Position.Commit commit, long publicationHash, List<TableDigest> 
             Base64.getEncoder().encodeToString(bytes.toByteArray()));
     if (text.length() > SourceConnector.MAX_POSITION_LENGTH) {
       throw new SourceStoppedException(
-          ("the source has %d tables and %d partitions, but five times the tables plus the"
+          ("the source has %d tables and %d partitions, but six times the tables plus the"
                   + " partitions may be at most 1,000; divide it into several sources")
               .formatted(tables.size(), tables.stream().mapToInt(t -> t.leaves().size()).sum()));
     }

@@ -27,28 +27,31 @@ import org.jspecify.annotations.Nullable;
 final class RelationDecoder {
   /**
    * For each column, the highest and the lowest index that it can have in a Relation message of the
-   * slot. They differ by the columns that were dropped since the slot's oldest transaction. The
-   * first parameter is the kind of generated column that the server publishes.
+   * slot, and then the most columns that such a message can have. The indexes differ by the columns
+   * that were dropped since the slot's oldest transaction, or that may have been generated and so
+   * unpublished. The first parameter is whether the server publishes stored generated columns.
    */
   private static final String COLUMN_INDEX_SQL =
       """
-      SELECT attname,
-        count(*) FILTER (WHERE is_published
-          OR (attisdropped AND age(a.xmin) BETWEEN 0 AND age(catalog_xmin))) OVER earlier,
-        count(*) FILTER (WHERE is_published) OVER earlier
-      FROM pg_attribute a, pg_replication_slots,
-        LATERAL (SELECT NOT attisdropped AND attgenerated::text IN ('', ?)) AS p (is_published)
+      SELECT attname, count(*) FILTER (WHERE may_be_listed) OVER earlier,
+        count(*) FILTER (WHERE is_published AND (publishes_stored OR NOT is_recent)) OVER earlier,
+        count(*) FILTER (WHERE may_be_listed) OVER ()
+      FROM pg_attribute a, pg_replication_slots, (SELECT ?::boolean) AS s (publishes_stored),
+        LATERAL (SELECT age(a.xmin) BETWEEN 0 AND age(catalog_xmin),
+          NOT attisdropped AND (attgenerated = '' OR attgenerated = 's' AND publishes_stored))
+          AS p (is_recent, is_published),
+        LATERAL (SELECT is_published OR attisdropped AND is_recent) AS l (may_be_listed)
       WHERE attrelid = ?::oid AND attnum > 0 AND slot_name = ?
       WINDOW earlier AS (ORDER BY attnum ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
       """;
 
-  /** Has a row if the first type is the second, or a domain over it. VARCHAR counts as TEXT. */
+  /** The type itself, or the base type of a domain. VARCHAR counts as TEXT. */
   private static final String BASE_TYPE_SQL =
       """
       WITH RECURSIVE base (type) AS (
         SELECT ?::oid UNION ALL SELECT typbasetype FROM base JOIN pg_type t ON t.oid = type)
-      SELECT FROM base
-      WHERE CASE type WHEN 'varchar'::regtype THEN 'text'::regtype::oid ELSE type END = ?::oid
+      SELECT CASE type WHEN 'varchar'::regtype THEN 'text'::regtype::oid ELSE type END
+      FROM base JOIN pg_type t ON t.oid = type WHERE typtype <> 'd'
       """;
 
   /** A text that the log had for a value of an enum. */
@@ -114,13 +117,12 @@ final class RelationDecoder {
    * @return false if the indexes cannot decide that for some column
    */
   boolean checkColumnOrder(Session session, int relationOid, String slotName) throws SQLException {
-    String generatedKind =
-        session.getServerVersion() >= CatalogReader.GENERATED_COLUMNS_VERSION ? "s" : "";
+    boolean publishesStored = session.getServerVersion() >= CatalogReader.GENERATED_COLUMNS_VERSION;
     Set<String> movedNames = new HashSet<>();
     int provenCount = 0;
     for (Row row :
         session.queryRows(
-            COLUMN_INDEX_SQL, generatedKind, Integer.toUnsignedString(relationOid), slotName)) {
+            COLUMN_INDEX_SQL, publishesStored, Integer.toUnsignedString(relationOid), slotName)) {
       for (int index = 0; index < columns.size(); index++) {
         Catalog.Column column = columns.get(index);
         if (column == null || !column.name().equals(row.getText(0))) {
@@ -128,7 +130,8 @@ final class RelationDecoder {
         }
         if (index > row.getInt(1) || index < row.getInt(2)) {
           movedNames.add(column.name());
-        } else if (row.getInt(1) == row.getInt(2)) {
+        } else if (index == row.getInt(1)
+            && (index == row.getInt(2) || columns.size() == row.getInt(3))) {
           provenCount++;
         }
       }
@@ -140,21 +143,28 @@ final class RelationDecoder {
     return provenCount == table.columns().size();
   }
 
-  /** Throws if a mapped column had another type, which needs no rewrite in some cases. */
-  void checkColumnTypes(Session session) throws SQLException {
+  /**
+   * Throws if a mapped column had another type, which needs no rewrite in some cases.
+   *
+   * @return false if a number had another numeric type
+   */
+  boolean checkColumnTypes(Session session) throws SQLException {
+    boolean hasOtherNumberType = false;
     for (Map.Entry<Catalog.Column, Integer> entry : typeOids.entrySet()) {
       Catalog.Column column = entry.getKey();
-      if (entry.getValue() != column.typeOid()
-          && session
-              .queryRows(
-                  BASE_TYPE_SQL,
-                  Integer.toUnsignedString(entry.getValue()),
-                  Integer.toUnsignedString(column.typeOid()))
-              .isEmpty()) {
+      if (entry.getValue() == column.typeOid()) {
+        continue;
+      }
+      List<Row> baseTypes =
+          session.queryRows(BASE_TYPE_SQL, Integer.toUnsignedString(entry.getValue()));
+      int typeOid = baseTypes.isEmpty() ? 0 : baseTypes.getFirst().getId(0);
+      if (ColumnKinds.getFamilyOid(typeOid) != ColumnKinds.getFamilyOid(column.typeOid())) {
         throw TableDigest.createError(
             table, "column %s was given another type".formatted(column.name()));
       }
+      hasOtherNumberType |= typeOid != column.typeOid();
     }
+    return !hasOtherNumberType;
   }
 
   SourceStoppedException createTruncateError() {

@@ -21,7 +21,9 @@ import java.util.stream.Stream;
  * What a position records of a {@link Catalog.Table}: enough to decide whether a later catalog
  * implies a change of rows that the log does not show. Hashes keep it short, and free of values.
  *
- * @param columnHash covers which column, of which type, each of the lake's columns follows
+ * @param columnHash covers which column, of which family of types, each of the lake's columns
+ *     follows
+ * @param typeHash covers their exact types
  * @param definitionHash covers the versions of those columns, which any ALTER COLUMN changes
  * @param labelHash covers the {@code labelCount} oldest enum labels, so that more can be added
  * @param settledLabelCount of the oldest labels, which every unread transaction knows by their
@@ -34,6 +36,7 @@ record TableDigest(
     int keyConstraintOid,
     int columnCount,
     long columnHash,
+    long typeHash,
     long definitionHash,
     int labelCount,
     long labelHash,
@@ -61,7 +64,10 @@ record TableDigest(
         table.oid(),
         table.keyConstraintOid(),
         table.columns().size(),
-        hashValues(table.columns().stream().map(c -> List.of(c.index(), c.number(), c.typeOid()))),
+        hashValues(
+            table.columns().stream()
+                .map(c -> List.of(c.index(), c.number(), ColumnKinds.getFamilyOid(c.typeOid())))),
+        hashValues(table.columns().stream().map(Catalog.Column::typeOid)),
         hashDefinitions(table),
         table.labels().size(),
         hashLabels(table, table.labels().size()),
@@ -145,7 +151,21 @@ record TableDigest(
       }
       newDepartedLeaves.put(leafOid, catalogLsn);
     }
+    if (digest.typeHash != typeHash) {
+      throw createNumberTypeError(table);
+    }
+    if (digest.keyConstraintOid != keyConstraintOid) {
+      // Widening a key column does this too.
+      throw new CopyRequiredException(
+          "the primary key of %s was dropped and added again".formatted(table.mapping()));
+    }
     return digest;
+  }
+
+  /** The rewrite may have had a USING clause, so even a wider type needs a copy. */
+  static CopyRequiredException createNumberTypeError(Catalog.Table table) {
+    return new CopyRequiredException(
+        "a mapped number of %s was given another numeric type".formatted(table.mapping()));
   }
 
   static RuntimeException createDropError(
@@ -172,14 +192,10 @@ record TableDigest(
     // VACUUM FULL and CLUSTER replace only the files, and SET DEFAULT only the definition.
     // A rewriting ALTER COLUMN replaces that and the file of every partition.
     if (digest.definitionHash != definitionHash
+        && digest.typeHash == typeHash
         && countRemainingLeaves(table) > 0
         && countUnchangedFiles(table) == 0) {
       throw createError(table, "it was rewritten, and a mapped column was altered");
-    }
-    if (digest.keyConstraintOid != keyConstraintOid) {
-      // Widening a key column does this too.
-      throw new CopyRequiredException(
-          "the primary key of %s was dropped and added again".formatted(table.mapping()));
     }
     if (hashLabels(table, labelCount) != labelHash) {
       throw createError(table, "an enum label of a mapped column was renamed");
@@ -196,6 +212,7 @@ record TableDigest(
     output.writeInt(keyConstraintOid);
     output.writeShort(columnCount);
     output.writeLong(columnHash);
+    output.writeLong(typeHash);
     output.writeLong(definitionHash);
     output.writeInt(labelCount);
     output.writeLong(labelHash);
@@ -220,6 +237,7 @@ record TableDigest(
             input.readInt(),
             input.readInt(),
             input.readUnsignedShort(),
+            input.readLong(),
             input.readLong(),
             input.readLong(),
             input.readInt(),
