@@ -80,6 +80,7 @@
         <directory>../examples</directory>
         <includes>
           <include>marketplace.sql</include>
+          <include>normalized.sql</include>
         </includes>
       </resource>
       <resource>

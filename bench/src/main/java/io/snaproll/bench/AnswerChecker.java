@@ -12,6 +12,8 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
 
 /**
  * Compares sampled answers with the model at exactly the snapshot that each one names.
@@ -26,6 +28,10 @@ import tools.jackson.core.JacksonException;
  */
 final class AnswerChecker implements CommitListener, AutoCloseable {
   static final Duration MAX_ANSWER_AGE = Duration.ofSeconds(20);
+
+  /** Keeps every digit of a decimal. */
+  static final ObjectReader ANSWER_READER =
+      ApiClient.JSON.readerFor(Map.class).with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
   private static final int MAX_QUEUED_SAMPLES = 50_000;
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(3);
@@ -42,7 +48,7 @@ final class AnswerChecker implements CommitListener, AutoCloseable {
 
   private record PendingRequest(long[] events, long snapshotIdBeforeSend) {}
 
-  private final Model model;
+  private final AnswerModel model;
   private final RunMonitor monitor;
   private final Thread thread;
   private final LongAdder staleSampleCount = new LongAdder();
@@ -62,7 +68,7 @@ final class AnswerChecker implements CommitListener, AutoCloseable {
   private long catchUpSnapshotId = -1;
   private boolean isIdle;
 
-  AnswerChecker(Model model, RunMonitor monitor) {
+  AnswerChecker(AnswerModel model, RunMonitor monitor) {
     this.model = model;
     this.monitor = monitor;
     TileType.ALL.forEach(type -> checkedCounts.put(type, new LongAdder()));
@@ -171,11 +177,7 @@ final class AnswerChecker implements CommitListener, AutoCloseable {
       switch (pollEntry()) {
         case null -> Thread.sleep(10);
         case Sample sample -> checkSample(sample);
-        case Commit commit -> {
-          for (long event : commit.events()) {
-            model.applyEvent(event);
-          }
-        }
+        case Commit commit -> model.applyEvents(commit.events());
       }
     }
   }
@@ -186,11 +188,11 @@ final class AnswerChecker implements CommitListener, AutoCloseable {
   }
 
   /** Fails the run unless {@code body} is the answer of the model, which is at that snapshot. */
-  static void requireCorrectAnswer(Model model, Tile tile, long snapshotId, byte[] body) {
+  static void requireCorrectAnswer(AnswerModel model, Tile tile, long snapshotId, byte[] body) {
     String query = tile.formatTarget() + " at snapshot " + snapshotId;
     Map<?, ?> answer;
     try {
-      answer = ApiClient.JSON.readValue(body, Map.class);
+      answer = ANSWER_READER.readValue(body);
     } catch (JacksonException e) {
       throw new RunFailedException("invalid JSON for " + query + ": " + e.getOriginalMessage());
     }

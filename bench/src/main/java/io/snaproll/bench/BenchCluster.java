@@ -61,12 +61,14 @@ record BenchCluster(
   /**
    * Creates a lake and starts its nodes. This process and MinIO get the remaining cores.
    *
+   * @param isSecured whether to use TLS and tokens, and MinIO for a temporary lake
    * @param requestedLake null for a temporary one
    * @param proxy if not null, carries the traffic between the nodes
    */
   static BenchCluster start(
       Options options,
-      WorkloadKind workloadKind,
+      String schema,
+      boolean isSecured,
       @Nullable String requestedLake,
       @Nullable PartitionProxy proxy,
       Path launcher,
@@ -80,7 +82,7 @@ record BenchCluster(
         requireNonNullElse(requestedLake, processes.getDirectory().resolve("lake").toString());
     LocalSecrets secrets = null;
     LocalMinio minio = null;
-    if (workloadKind == WorkloadKind.PRODUCTION) {
+    if (isSecured) {
       secrets = LocalSecrets.createFiles(processes);
       processes.addEnvironment(secrets.createClientEnvironment());
       if (requestedLake == null) {
@@ -88,7 +90,7 @@ record BenchCluster(
         lake = LocalMinio.LAKE;
       }
     }
-    createLake(options, lake, launcher, processes);
+    createLake(options, schema, lake, launcher, processes);
 
     List<LocalNode> nodes = new ArrayList<>();
     for (int index = 0; index < options.nodeCount; index++) {
@@ -126,9 +128,9 @@ record BenchCluster(
   }
 
   private static void createLake(
-      Options options, String lake, Path launcher, ProcessGroup processes)
+      Options options, String schema, String lake, Path launcher, ProcessGroup processes)
       throws IOException, InterruptedException {
-    Path schemaFile = processes.writeSchemaFile();
+    Path schemaFile = processes.writeSchemaFile(schema);
     List<String> init =
         new ArrayList<>(
             List.of(

@@ -25,8 +25,7 @@ import picocli.CommandLine.Spec;
 /** {@code snaproll bench}. The score is printed last, and only after every check has passed. */
 @Command(
     name = "bench",
-    description =
-        "Runs the standard workload, checks the answers and finds the highest query rate.",
+    description = "Runs a workload, checks the answers and finds the highest query rate.",
     showDefaultValues = true,
     sortOptions = false,
     subcommands = {
@@ -69,9 +68,11 @@ final class BenchCommand implements Callable<Integer> {
 
   @Mixin private final MarketplaceOptions marketplaceOptions = new MarketplaceOptions();
 
+  @Mixin private final NormalizedOptions normalizedOptions = new NormalizedOptions();
+
   @Option(
       names = "--history-events",
-      description = "Orders loaded before the measurement.",
+      description = "Events loaded before the measurement.",
       converter = Main.PositiveInt.class)
   private int historyEventCount = 6_000_000;
 
@@ -166,6 +167,7 @@ final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     validateOptions();
     validateTailOptions();
+    validateNormalizedOptions();
     PrintWriter out = spec.commandLine().getOut();
     Marketplace.Definition definition = marketplaceOptions.createDefinition(spec);
     out.printf(
@@ -174,20 +176,19 @@ final class BenchCommand implements Callable<Integer> {
     RunMonitor monitor = new RunMonitor();
     SplittableRandom random = new SplittableRandom(definition.seed()).split();
     Marketplace marketplace = definition.createMarketplace();
+    Dataset dataset =
+        marketplaceOptions.isNormalized()
+            ? normalizedOptions.createDataset(spec, marketplace, historyEventCount, random)
+            : Dataset.createStandard(
+                marketplace, marketplaceOptions.getHistorySize(historyEventCount), random);
     StringJoiner summary = new StringJoiner(System.lineSeparator());
     try (PartitionProxy proxy = new PartitionProxy();
         ProcessGroup processes = new ProcessGroup(monitor);
-        Server server = startServer(marketplace, proxy, processes, out);
-        Workload workload =
-            new Workload(
-                server.getEventSink(),
-                marketplace,
-                marketplaceOptions.getHistorySize(historyEventCount),
-                random,
-                monitor)) {
+        Server server = startServer(dataset, proxy, processes, out);
+        Workload workload = new Workload(server.getEventSink(), dataset, monitor)) {
       server.loadHistory(workload, out);
       if (amendsUniformly) {
-        workload.generator.amendUniformly();
+        dataset.generator().amendUniformly();
       }
       if (!ingestRequestSizes.isEmpty()) {
         summary.add(measureIngest(server, workload, out));
@@ -207,13 +208,13 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   private Server startServer(
-      Marketplace marketplace, PartitionProxy proxy, ProcessGroup processes, PrintWriter out)
+      Dataset dataset, PartitionProxy proxy, ProcessGroup processes, PrintWriter out)
       throws IOException, InterruptedException {
     return switch (serverKind) {
       case POSTGRES ->
           new PostgresServer(
               PostgresProcess.start(clusterOptions, processes, out),
-              marketplace,
+              dataset.marketplace(),
               tileMix,
               ingestRequestSizes.isEmpty());
       case PINOT ->
@@ -234,7 +235,8 @@ final class BenchCommand implements Callable<Integer> {
             nodeUrls.isEmpty()
                 ? BenchCluster.start(
                     clusterOptions,
-                    marketplaceOptions.workloadKind,
+                    dataset.schema(),
+                    isSecured(),
                     lake,
                     needsProxy ? proxy : null,
                     launcher.getPath(),
@@ -250,7 +252,7 @@ final class BenchCommand implements Callable<Integer> {
             cluster,
             launcher,
             processes,
-            marketplace,
+            dataset.formatProbeTarget(),
             new SnaprollServer.Settings(protocol, marketplaceOptions.getPinCount(), skipsVerify));
       }
     };
@@ -303,8 +305,30 @@ final class BenchCommand implements Callable<Integer> {
         ingestUrls.isEmpty() || !nodeUrls.isEmpty(), "--ingest-url=" + ingestUrls + " needs --url");
   }
 
+  /** The shipped configuration of HAProxy needs TLS. */
+  private boolean isSecured() {
+    return marketplaceOptions.isProduction() || !tailOptions.drills.isEmpty();
+  }
+
+  private void validateNormalizedOptions() {
+    if (!marketplaceOptions.isNormalized()) {
+      normalizedOptions.requireUnused(spec);
+      return;
+    }
+    requireOption(
+        serverKind == Server.Kind.SNAPROLL && !protocol.isSql(),
+        "--workload=normalized needs --server=snaproll, and --protocol=http, pages or http2");
+    requireOption(
+        normalizedOptions.listViews().contains(View.SELLER_DAILY_REVENUE)
+            || (tileMix == TileMix.STANDARD
+                && drills.isEmpty()
+                && tailOptions.drills.isEmpty()
+                && bulkOperations.isEmpty()),
+        "--tiles, --drills, --tail-drills and --bulk need seller_daily_revenue in --views");
+  }
+
   private void validateTailOptions() {
-    boolean hasMinio = marketplaceOptions.isProduction() && lake == null;
+    boolean hasMinio = isSecured() && lake == null;
     requireOption(
         !drills.contains(Drill.LAKE_UNREACHABLE) || !hasMinio,
         "--drills=lake-unreachable needs a lake in a directory; use --tail-drills");
@@ -313,10 +337,10 @@ final class BenchCommand implements Callable<Integer> {
     }
     String option = "--tail-drills=" + tailOptions.drills;
     requireOption(
-        marketplaceOptions.isProduction()
+        marketplaceOptions.workloadKind != WorkloadKind.STANDARD
             && serverKind == Server.Kind.SNAPROLL
             && clusterOptions.nodeCount == LoadBalancer.NODE_COUNT,
-        option + " needs --workload=production, --server=snaproll and --nodes=3");
+        option + " needs --workload=production or normalized, --server=snaproll and --nodes=3");
     requireOption(
         queryRate != null
             && eventOptions.eventRate > 0
@@ -324,9 +348,12 @@ final class BenchCommand implements Callable<Integer> {
             && bulkOperations.isEmpty(),
         option
             + " needs --query-rate and an --event-rate above 0, and excludes --drills and --bulk");
-    requireOption(hasMinio, option + " excludes --lake");
+    requireOption(hasMinio && nodeUrls.isEmpty(), option + " excludes --lake and --url");
     requireOption(protocol != TileProtocol.HTTP2, option + " excludes --protocol=http2");
-    requireOption(ProcessGroup.isOnPath("haproxy"), option + " needs haproxy on the PATH");
+    for (String programName : List.of("haproxy", "minio")) {
+      requireOption(
+          ProcessGroup.isOnPath(programName), option + " needs " + programName + " on the PATH");
+    }
   }
 
   private void requireOption(boolean isValid, String message) {
@@ -370,6 +397,7 @@ final class BenchCommand implements Callable<Integer> {
         tailOptions.drills.isEmpty()
             ? null
             : prepareTailDrills((SnaprollServer) server, workload, proxy, out);
+    TileDistribution tiles = tileMix == TileMix.STANDARD ? workload.dataset.tiles() : tileMix;
     var settings =
         new SessionGroup.Settings(
             tailRunner == null
@@ -377,7 +405,7 @@ final class BenchCommand implements Callable<Integer> {
                 : new ApiTileServer(
                     tailRunner.getEndpoints(), protocol, ApiTileServer.Answers.COMPUTED),
             workload.marketplace,
-            tileMix,
+            tiles,
             routing,
             marketplaceOptions.chooseSampling(),
             workload.checker::submitSample,
@@ -385,7 +413,7 @@ final class BenchCommand implements Callable<Integer> {
     try (QueryLoad queryLoad = new QueryLoad(settings, 1, connections, random)) {
       out.printf(
           "load: %s tiles over %,d connections, %,d events/s in %,d requests/s%n",
-          tileMix, queryLoad.getConnectionCount(), eventRate, eventRate == 0 ? 0 : requestRate);
+          tiles, queryLoad.getConnectionCount(), eventRate, eventRate == 0 ? 0 : requestRate);
       queryLoad.awaitConnections();
       if (eventRate > 0) {
         workload.events.start(eventRate, requestRate);

@@ -14,13 +14,13 @@ final class ClusterClient implements EventSink, FinalStateCheck.Exporter, AutoCl
   private final String probeTarget;
   private final String idempotencyKeyPrefix = UUID.randomUUID() + "-";
 
-  ClusterClient(ClusterEndpoints endpoints, Marketplace marketplace) {
+  ClusterClient(ClusterEndpoints endpoints, String probeTarget) {
     servingClient = new ApiClient(endpoints.servingUrls(), endpoints.credentials());
     ingestClient =
         endpoints.ingestUrls().equals(endpoints.servingUrls())
             ? servingClient
             : new ApiClient(endpoints.ingestUrls(), endpoints.credentials());
-    probeTarget = Tile.formatProbeTarget(marketplace);
+    this.probeTarget = probeTarget;
   }
 
   void awaitReadiness(RunMonitor monitor) throws InterruptedException {
@@ -37,8 +37,8 @@ final class ClusterClient implements EventSink, FinalStateCheck.Exporter, AutoCl
 
   /** Requests go round-robin over the ingest nodes. */
   @Override
-  public Request encodeEvents(Orders orders, long[] events) {
-    byte[] body = orders.encodeEvents(events);
+  public Request encodeEvents(EventEncoder encoder, long[] events) {
+    byte[] body = encoder.encodeEvents(events);
     return requestId -> {
       ApiClient.Reply reply =
           ingestClient.postEvents(requestId, idempotencyKeyPrefix + requestId, body);
@@ -58,9 +58,10 @@ final class ClusterClient implements EventSink, FinalStateCheck.Exporter, AutoCl
    */
   @Override
   public List<String> exportSlice(FinalStateCheck.Slice slice) throws InterruptedException {
-    String target =
-        "/v1/rollups/%s?format=csv&seller_id.gte=%d&seller_id.lte=%d"
-            .formatted(slice.view().getName(), slice.minSellerId(), slice.maxSellerId());
+    String target = "/v1/rollups/" + slice.view().getName() + "?format=csv";
+    if (slice.view().hasSellers()) {
+      target += "&seller_id.gte=" + slice.minSellerId() + "&seller_id.lte=" + slice.maxSellerId();
+    }
     String csv = servingClient.query(slice.index(), target, slice.snapshotId()).body();
     // No value contains a comma or a quote, so quoting is optional and carries no information.
     return csv.replace("\"", "").lines().toList();

@@ -68,7 +68,9 @@ final class DemoCommand implements Callable<Integer> {
     Marketplace marketplace = DemoEvents.createMarketplace(LocalDate.now(ZoneOffset.UTC));
     try (ProcessGroup processes = new ProcessGroup(monitor);
         ClusterClient cluster =
-            new ClusterClient(ClusterEndpoints.createForLocalCluster(nodeUrls), marketplace)) {
+            new ClusterClient(
+                ClusterEndpoints.createForLocalCluster(nodeUrls),
+                Tile.formatProbeTarget(marketplace))) {
       Path clusterDirectory = directory == null ? processes.getDirectory() : directory;
       out.printf("Starting %d nodes in %s...%n", DEMO_CLUSTER_SIZE, clusterDirectory);
       processes.startServer(
@@ -78,7 +80,7 @@ final class DemoCommand implements Callable<Integer> {
               "cluster",
               "--dir=" + clusterDirectory,
               "--port=" + firstPort,
-              "--schema=" + processes.writeSchemaFile()));
+              "--schema=" + processes.writeSchemaFile(Dataset.readStandardSchema())));
       cluster.awaitReadiness(monitor);
       ApiClient client = cluster.servingClient;
       out.printf(

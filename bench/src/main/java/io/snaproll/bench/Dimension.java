@@ -6,12 +6,22 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A field of a packed group key. Numeric order of keys is the API's default order of rows. */
+/**
+ * A field of a packed group key. Numeric order of keys is the API's default order of rows. Fields
+ * that no view has together share their bits.
+ */
 enum Dimension {
-  SELLER("seller_id", 32, 31),
-  DAY("day", 8, 24),
-  CURRENCY("currency", 4, 4),
-  REASON("reason", 0, 4);
+  SELLER("seller_id", 41, 22),
+  REGION("region", 41, 22),
+  CATEGORY("category", 41, 22),
+  PRODUCT("product_id", 19, 22),
+  TIER("tier", 19, 22),
+  DAY("day", 4, 15),
+  CURRENCY("currency", 2, 2),
+  REASON("reason", 0, 2);
+
+  /** The highest id of a seller or a product. */
+  static final int MAX_ID = 4_000_000;
 
   private final String columnName;
   private final int shift;
@@ -57,7 +67,10 @@ enum Dimension {
   @Nullable Object getValue(long key) {
     int value = unpack(key);
     return switch (this) {
-      case SELLER -> Long.valueOf(value);
+      case SELLER, PRODUCT -> Long.valueOf(value);
+      case REGION -> NormalizedRows.REGIONS.get(value);
+      case CATEGORY -> NormalizedRows.CATEGORIES.get(value);
+      case TIER -> NormalizedRows.TIERS.get(value);
       case DAY -> LocalDate.ofEpochDay(value).toString();
       case CURRENCY -> Marketplace.CURRENCIES.get(value);
       case REASON -> Orders.getReasonName(value);

@@ -8,7 +8,7 @@ import java.util.SplittableRandom;
  * Chooses which version of which order each event carries: 86% new orders, 12% amendments, 1%
  * duplicates and 1% versions that were already superseded. Thread-safe.
  */
-final class EventGenerator {
+final class EventGenerator implements EventSequence {
   private static final int RECENT_ORDER_COUNT = 200_000;
   private static final int DELAYED_EVENT_COUNT = 128;
 
@@ -25,18 +25,21 @@ final class EventGenerator {
     this.random = random;
   }
 
-  /** Makes every order equally likely to be amended, instead of favoring the recent ones. */
-  synchronized void amendUniformly() {
+  @Override
+  public synchronized void amendUniformly() {
     amendsUniformly = true;
   }
 
-  synchronized long[] generateNewOrders(int count) {
+  /** The history has only new orders. */
+  @Override
+  public synchronized long[] generateHistoryEvents(int count) {
     long[] events = new long[count];
     Arrays.setAll(events, _ -> rememberEvent(createOrder()));
     return events;
   }
 
-  synchronized long[] generateLiveEvents(int count) {
+  @Override
+  public synchronized long[] generateLiveEvents(int count) {
     long[] events = new long[count];
     Arrays.setAll(events, _ -> rememberEvent(drawEvent()));
     return events;

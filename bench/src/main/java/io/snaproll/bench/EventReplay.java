@@ -61,7 +61,7 @@ final class EventReplay {
     eventsByRequestId.put(
         request.requestId(),
         generatedEventCount < historyOrderCount
-            ? generator.generateNewOrders(request.eventCount())
+            ? generator.generateHistoryEvents(request.eventCount())
             : generator.generateLiveEvents(request.eventCount()));
     generatedEventCount += request.eventCount();
   }

@@ -11,7 +11,8 @@ interface EventSink {
     Commit commitEvents(long requestId) throws InterruptedException;
   }
 
-  Request encodeEvents(Orders orders, long[] events);
+  /** A reference supports the encoder of one schema, which its options ensure. */
+  Request encodeEvents(EventEncoder encoder, long[] events);
 
   /** Returns once the rollups include {@code snapshotId}. By default, the commit updates them. */
   default void awaitVisibility(long requestId, long snapshotId) throws InterruptedException {}

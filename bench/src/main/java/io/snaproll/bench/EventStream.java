@@ -26,8 +26,8 @@ final class EventStream implements AutoCloseable {
 
   private final Queue<ExtraRequest> extraRequests = new ConcurrentLinkedQueue<>();
   private final EventSink sink;
-  private final Orders orders;
-  private final EventGenerator generator;
+  private final EventEncoder encoder;
+  private final EventSequence generator;
   private final CommitListener listener;
   private final RunMonitor monitor;
   private final ExecutorService executor =
@@ -37,38 +37,41 @@ final class EventStream implements AutoCloseable {
   private final SnapshotProgress commitProgress = new SnapshotProgress(System.nanoTime());
   private final SnapshotProgress visibilityProgress = new SnapshotProgress(System.nanoTime());
   private EventStats stats = new EventStats();
+  private long acknowledgedEventCount;
   private volatile int rateMultiplier = 1;
   private volatile boolean isStopRequested;
   private volatile boolean isScheduling;
 
   EventStream(
       EventSink sink,
-      Orders orders,
-      EventGenerator generator,
+      EventEncoder encoder,
+      EventSequence generator,
       CommitListener listener,
       RunMonitor monitor) {
     this.sink = sink;
-    this.orders = orders;
+    this.encoder = encoder;
     this.generator = generator;
     this.listener = listener;
     this.monitor = monitor;
   }
 
-  /** Sends {@code orderCount} new orders, and returns a report once they are visible. */
-  String loadHistory(int orderCount, int maxUnfinished) throws InterruptedException {
+  /** Sends {@code eventCount} events of history, and returns a report once they are visible. */
+  String loadHistory(int eventCount, int maxUnfinished) throws InterruptedException {
     long startNanos = System.nanoTime();
-    for (int remaining = orderCount; remaining > 0; remaining -= HISTORY_EVENTS_PER_REQUEST) {
+    for (int remaining = eventCount; remaining > 0; remaining -= HISTORY_EVENTS_PER_REQUEST) {
       awaitUnfinishedAtMost(maxUnfinished - 1);
-      long[] events = generator.generateNewOrders(Math.min(remaining, HISTORY_EVENTS_PER_REQUEST));
+      long[] events =
+          generator.generateHistoryEvents(Math.min(remaining, HISTORY_EVENTS_PER_REQUEST));
       startRequest(events, System.nanoTime(), true);
     }
     awaitUnfinishedAtMost(0);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     return "history: %,d events loaded in %.1f s (%,.0f events/s)"
-        .formatted(orderCount, seconds, orderCount / seconds);
+        .formatted(eventCount, seconds, eventCount / seconds);
   }
 
   void start(int eventRate, int requestRate) {
+    isStopRequested = false;
     isScheduling = true;
     executor.execute(monitor.supervise(() -> scheduleRequests(eventRate, requestRate)));
   }
@@ -80,6 +83,11 @@ final class EventStream implements AutoCloseable {
 
   synchronized boolean hasCommittedSince(long timeNanos) {
     return commitProgress.hasIncreasedSince(timeNanos);
+  }
+
+  /** All events so far, the history included. */
+  synchronized long getAcknowledgedEventCount() {
+    return acknowledgedEventCount;
   }
 
   synchronized long getAcknowledgedSnapshotId() {
@@ -98,7 +106,7 @@ final class EventStream implements AutoCloseable {
         () -> {
           while (System.nanoTime() - stopNanos < 0) {
             long[] events = generator.generateLiveEvents(eventsPerRequest);
-            sendRequest(events, sink.encodeEvents(orders, events), false);
+            sendRequest(events, sink.encodeEvents(encoder, events), false);
           }
           activeWriters.countDown();
         };
@@ -113,7 +121,7 @@ final class EventStream implements AutoCloseable {
   /** Encodes one extra request. The task sends it and returns once it is visible. */
   RunMonitor.Task prepareRequest(int eventCount) {
     long[] events = generator.generateLiveEvents(eventCount);
-    EventSink.Request request = sink.encodeEvents(orders, events);
+    EventSink.Request request = sink.encodeEvents(encoder, events);
     return () -> sendRequest(events, request, true);
   }
 
@@ -189,7 +197,7 @@ final class EventStream implements AutoCloseable {
         monitor.supervise(
             () ->
                 runRequest(
-                    requestId, events, sink.encodeEvents(orders, events), dueNanos, isProbed)));
+                    requestId, events, sink.encodeEvents(encoder, events), dueNanos, isProbed)));
   }
 
   private void sendRequest(long[] events, EventSink.Request request, boolean isProbed)
@@ -214,6 +222,7 @@ final class EventStream implements AutoCloseable {
         current -> {
           current.acknowledgement.recordNanos(System.nanoTime() - dueNanos);
           current.acknowledgedEventCount += events.length;
+          acknowledgedEventCount += events.length;
           current.retryCount += commit.retryCount();
           current.snapshotIds.add(commit.snapshotId());
           commitProgress.recordSnapshot(commit.snapshotId(), System.nanoTime());

@@ -90,7 +90,7 @@ final class EventsCommand implements Callable<Integer> {
     RunMonitor monitor = new RunMonitor();
     CompletableFuture<?> completion = new CompletableFuture<>();
     try (Recording recording = options.createRecording(definition);
-        ClusterClient client = new ClusterClient(endpoints, marketplace);
+        ClusterClient client = new ClusterClient(endpoints, Tile.formatProbeTarget(marketplace));
         EventStream events =
             new EventStream(
                 client,
@@ -103,6 +103,7 @@ final class EventsCommand implements Callable<Integer> {
                 options.marketplaceOptions.getPinCount(),
                 client.servingClient,
                 marketplace,
+                TileMix.STANDARD,
                 (tile, snapshotId, body) ->
                     recording.appendEntry(
                         new Recording.Sample(null, tile, snapshotId, new String(body, UTF_8))),

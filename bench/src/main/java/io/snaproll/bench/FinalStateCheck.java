@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares every group of every view with the model, at one snapshot. Slices of sellers bound the
  * memory on both sides. The first and last slices are open-ended, so a group of an unknown seller
- * is found too.
+ * is found too. A view without sellers is one slice.
  */
 final class FinalStateCheck {
   private static final int SELLERS_PER_SLICE = 2000;
@@ -48,11 +48,11 @@ final class FinalStateCheck {
     this.snapshotId = snapshotId;
     storedKeys = view.listStoredKeys();
     sellersPerSlice = view.hasDenseHistory() ? SELLERS_PER_DENSE_SLICE : SELLERS_PER_SLICE;
-    sliceCount = Math.ceilDiv(sellerCount, sellersPerSlice);
+    sliceCount = view.hasSellers() ? Math.ceilDiv(sellerCount, sellersPerSlice) : 1;
   }
 
   /** Returns a report. The model must be at rest at {@code snapshotId}. */
-  static String compareViews(Exporter exporter, Model model, int sellerCount, long snapshotId)
+  static String compareViews(Exporter exporter, AnswerModel model, int sellerCount, long snapshotId)
       throws InterruptedException {
     long startNanos = System.nanoTime();
     ExecutorService executor =
@@ -103,15 +103,18 @@ final class FinalStateCheck {
             sliceIndex == sliceCount - 1 ? Long.MAX_VALUE : lastSellerId,
             snapshotId);
     ViewModel.Aggregation aggregation = view.startAggregation(view.getDimensions());
-    Arrays.stream(storedKeys, findFirstKey(firstSellerId), findFirstKey(lastSellerId + 1))
-        .forEach(aggregation::includeStoredGroup);
+    int startIndex = sliceIndex == 0 ? 0 : findFirstKey(firstSellerId);
+    int endIndex =
+        sliceIndex == sliceCount - 1 ? storedKeys.length : findFirstKey(lastSellerId + 1);
+    Arrays.stream(storedKeys, startIndex, endIndex).forEach(aggregation::includeStoredGroup);
     for (int sellerId = firstSellerId; sellerId <= lastSellerId; sellerId++) {
       aggregation.includeDenseGroups(sellerId, 0, Integer.MAX_VALUE);
     }
     List<String> expectedLines = formatCsvLines(view, aggregation.toRows());
+    String sellers =
+        view.hasSellers() ? " for sellers %d to %d".formatted(firstSellerId, lastSellerId) : "";
     String query =
-        "the export of %s for sellers %d to %d at snapshot %d"
-            .formatted(view.getName(), firstSellerId, lastSellerId, snapshotId);
+        "the export of %s%s at snapshot %d".formatted(view.getName(), sellers, snapshotId);
     AnswerChecker.requireEqualRows(query, expectedLines, exporter.exportSlice(slice));
     return expectedLines.size() - 1;
   }

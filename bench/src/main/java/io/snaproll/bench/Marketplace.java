@@ -93,8 +93,12 @@ final class Marketplace {
   /** Draws the currency index of an order: mostly the seller's main currency. */
   static int drawCurrency(SplittableRandom random, int sellerId) {
     return random.nextDouble() < MAIN_CURRENCY_SHARE
-        ? CURRENCY_BY_DECILE[sellerId % CURRENCY_BY_DECILE.length]
+        ? getMainCurrency(sellerId)
         : random.nextInt(CURRENCIES.size());
+  }
+
+  static int getMainCurrency(int sellerId) {
+    return CURRENCY_BY_DECILE[sellerId % CURRENCY_BY_DECILE.length];
   }
 
   private int drawZipfRank(SplittableRandom random, int rankCount) {

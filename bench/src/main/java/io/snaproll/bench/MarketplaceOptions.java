@@ -39,8 +39,8 @@ final class MarketplaceOptions {
   Marketplace.Definition createDefinition(CommandSpec spec) {
     Main.requireOption(
         spec,
-        sellerCount >= TileType.TEN_SELLERS.sellerCount,
-        "--sellers=%d must be at least 10".formatted(sellerCount));
+        sellerCount >= TileType.TEN_SELLERS.sellerCount && sellerCount <= Dimension.MAX_ID,
+        "--sellers=%d must be from 10 to %d".formatted(sellerCount, Dimension.MAX_ID));
     Main.requireOption(
         spec, dayCount <= 10_000, "--days=%d must be at most 10000".formatted(dayCount));
     Main.requireOption(
@@ -50,6 +50,10 @@ final class MarketplaceOptions {
             .formatted(sellerCount, dayCount, MAX_DENSE_ORDER_COUNT));
     Main.requireOption(spec, getPinCount() >= 0, "--pins=" + pinCount + " must be at least 0");
     return new Marketplace.Definition(seed, sellerCount, dayCount, LocalDate.now(ZoneOffset.UTC));
+  }
+
+  boolean isNormalized() {
+    return workloadKind == WorkloadKind.NORMALIZED;
   }
 
   boolean isProduction() {

@@ -1,9 +1,6 @@
 package io.snaproll.bench;
 
-import static io.snaproll.bench.Dimension.CURRENCY;
-import static io.snaproll.bench.Dimension.DAY;
 import static io.snaproll.bench.Dimension.REASON;
-import static io.snaproll.bench.Dimension.SELLER;
 
 import io.snaproll.bench.Orders.Order;
 import io.snaproll.bench.Orders.Refund;
@@ -12,13 +9,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What both views must hold after the events applied so far. The result depends on the set of
- * events and not on their order, and the state of an order is one byte: a bit for each version that
- * has arrived. A {@link DenseHistory} counts as applied from the start. Not thread-safe.
+ * The model of the marketplace schema. The state of an order is one byte: a bit for each version
+ * that has arrived. A {@link DenseHistory} counts as applied from the start. Not thread-safe.
  */
-final class Model {
-  private static final List<String> REVENUE_MEASURES =
-      List.of("order_count", "gross_cents", "refund_cents", "net_cents");
+final class Model implements AnswerModel {
 
   private final Orders orders;
   private final BytePerOrder appliedVersions;
@@ -27,12 +21,7 @@ final class Model {
 
   Model(Orders orders) {
     this(
-        orders,
-        new ViewModel(Tile.VIEW_NAME, List.of(SELLER, DAY, CURRENCY), REVENUE_MEASURES),
-        new ViewModel(
-            "seller_daily_refunds",
-            List.of(SELLER, DAY, CURRENCY, REASON),
-            List.of("refund_count", "refund_cents")));
+        orders, new ViewModel(View.SELLER_DAILY_REVENUE), new ViewModel(View.SELLER_DAILY_REFUNDS));
   }
 
   private Model(Orders orders, ViewModel revenue, ViewModel refunds) {
@@ -50,13 +39,22 @@ final class Model {
 
   /** Encodes a reference's rows of the revenue view as the HTTP API would. */
   static byte[] encodeAnswer(long snapshotId, List<Dimension> groupBy, List<?> rows) {
-    List<String> columns = ViewModel.listColumnNames(groupBy, REVENUE_MEASURES);
+    List<String> columns =
+        ViewModel.listColumnNames(groupBy, View.SELLER_DAILY_REVENUE.measureNames);
     return ApiClient.JSON.writeValueAsBytes(
         Map.of("snapshot_id", snapshotId, "columns", columns, "rows", rows));
   }
 
-  List<ViewModel> getViews() {
+  @Override
+  public List<ViewModel> getViews() {
     return List.of(revenue, refunds);
+  }
+
+  @Override
+  public void applyEvents(long[] events) {
+    for (long event : events) {
+      applyEvent(event);
+    }
   }
 
   void applyEvent(long event) {
@@ -95,22 +93,8 @@ final class Model {
     }
   }
 
-  List<String> getColumnNames(Tile tile) {
-    return revenue.getColumnNames(tile.type().getGroupBy());
-  }
-
-  List<List<@Nullable Object>> computeRows(Tile tile) {
-    ViewModel.Aggregation aggregation = revenue.startAggregation(tile.type().getGroupBy());
-    if (tile.type() == TileType.TOP_SELLERS) {
-      aggregation.includeSellerTotals(tile.firstDay(), tile.lastDay(), tile.currency());
-      return aggregation.toTopRows(Tile.TOP_SELLER_COUNT);
-    }
-    if (tile.sellerIds().length == 0) {
-      aggregation.includeDayTotals(tile.firstDay(), tile.lastDay());
-    }
-    for (int sellerId : tile.sellerIds()) {
-      aggregation.includeSeller(sellerId, tile.firstDay(), tile.lastDay());
-    }
-    return aggregation.toRows();
+  @Override
+  public List<List<@Nullable Object>> computeRows(Tile tile) {
+    return revenue.computeRows(tile);
   }
 }

@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
  * version. An event is therefore one {@code long}, no row is ever stored, and two events with the
  * same key and version are always identical. Immutable.
  */
-final class Orders {
+final class Orders implements EventEncoder {
   /** One bit for each version fits a byte. */
   static final int MAX_VERSION = Byte.SIZE;
 
   /** In byte order. The index after the last one stands for NULL, which sorts last. */
   static final List<String> REFUND_REASONS = List.of("damaged", "late", "returned");
 
-  private static final int SECONDS_PER_DAY = 86_400;
+  static final int SECONDS_PER_DAY = 86_400;
   private static final ZoneId REFUND_ZONE = ZoneId.of("America/New_York");
   private static final long REFUND_ID_BIT = 1L << 62;
 
@@ -172,16 +172,16 @@ final class Orders {
     return random.nextLong(firstDay, marketplace.getLastDay() + 1L);
   }
 
-  private static long drawTime(SplittableRandom random, long day) {
+  static long drawTime(SplittableRandom random, long day) {
     return day * SECONDS_PER_DAY + random.nextInt(SECONDS_PER_DAY);
   }
 
-  private static long drawAmount(SplittableRandom random) {
+  static long drawAmount(SplittableRandom random) {
     return 100 + random.nextLong(500L << random.nextInt(8));
   }
 
-  /** Encodes the body of one {@code POST /v1/events}. */
-  byte[] encodeEvents(long[] events) {
+  @Override
+  public byte[] encodeEvents(long[] events) {
     StringBuilder json = new StringBuilder(events.length * 230);
     for (long event : events) {
       Order order = computeOrder(getOrderIndex(event), getVersion(event));
@@ -225,15 +225,15 @@ final class Orders {
   }
 
   UUID computeOrderId(long event) {
-    return computeId(getOrderIndex(event));
+    return computeId(seed, getOrderIndex(event));
   }
 
   UUID computeRefundId(long event) {
-    return computeId(event | REFUND_ID_BIT);
+    return computeId(seed, event | REFUND_ID_BIT);
   }
 
   /** The MurmurHash3 finalizer is a bijection, so distinct indexes get distinct random ids. */
-  private UUID computeId(long index) {
+  static UUID computeId(long seed, long index) {
     long highBits = HashCommon.murmurHash3(~seed + index);
     return new UUID(highBits, HashCommon.murmurHash3(highBits ^ seed));
   }

@@ -26,6 +26,7 @@ final class PinnedReads implements AutoCloseable {
 
   private final ApiClient client;
   private final Marketplace marketplace;
+  private final TileDistribution tileDistribution;
   private final SessionGroup.SampleSink sampleSink;
   private final RunMonitor monitor;
   private final int pinCount;
@@ -40,11 +41,13 @@ final class PinnedReads implements AutoCloseable {
       int pinCount,
       ApiClient client,
       Marketplace marketplace,
+      TileDistribution tileDistribution,
       SessionGroup.SampleSink sampleSink,
       RunMonitor monitor) {
     this.pinCount = pinCount;
     this.client = client;
     this.marketplace = marketplace;
+    this.tileDistribution = tileDistribution;
     this.sampleSink = sampleSink;
     this.monitor = monitor;
   }
@@ -94,7 +97,7 @@ final class PinnedReads implements AutoCloseable {
             .longValue();
     for (int index = 0; index < TILES_PER_PIN; index++) {
       Tile tile =
-          TileMix.STANDARD.drawTile(marketplace, random, marketplace.drawPageSellerId(random));
+          tileDistribution.drawTile(marketplace, random, marketplace.drawPageSellerId(random));
       String target = tile.formatTarget() + "&snapshot=" + snapshotId;
       String body = client.query(random.nextInt(), target, snapshotId).body();
       sampleSink.submitSample(tile, snapshotId, body.getBytes(UTF_8));

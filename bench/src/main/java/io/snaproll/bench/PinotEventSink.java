@@ -31,7 +31,8 @@ final class PinotEventSink implements EventSink {
   }
 
   @Override
-  public Request encodeEvents(Orders orders, long[] events) {
+  public Request encodeEvents(EventEncoder encoder, long[] events) {
+    Orders orders = (Orders) encoder;
     StringBuilder lines = new StringBuilder();
     int refundCount = 0;
     for (long event : events) {

@@ -81,7 +81,8 @@ final class PostgresClient implements EventSink, AutoCloseable {
 
   @Override
   @SuppressWarnings("EnumOrdinal") // The state column stores the ordinal.
-  public Request encodeEvents(Orders orders, long[] events) {
+  public Request encodeEvents(EventEncoder encoder, long[] events) {
+    Orders orders = (Orders) encoder;
     record Event(long packedEvent, UUID orderId, Order order) {
       Refund getRefund() {
         return requireNonNull(order.refund());

@@ -42,6 +42,7 @@ final class PostgresQueries {
               : formatSums("seller_id", SELLER_ROWS + " AND currency = $3")
                   + " ORDER BY "
                   + TOP_ORDER;
+      default -> throw new IllegalArgumentException("type=" + type + " is not a standard tile");
     };
   }
 

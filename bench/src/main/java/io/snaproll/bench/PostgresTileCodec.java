@@ -70,7 +70,7 @@ final class PostgresTileCodec implements TileCodec {
     pendingReadyMessageCount++;
     PostgresMessages.writeParse(
         SNAPSHOT_STATEMENT, PostgresQueries.SNAPSHOT_QUERY, 0, INTEGER_TYPE_OID, output);
-    for (TileType type : TileType.ALL) {
+    for (TileType type : TileType.STANDARD) {
       String query = PostgresQueries.formatQuery(type, isTopPrecomputed);
       int parameterCount = PostgresQueries.FIXED_PARAMETER_COUNT + type.sellerCount;
       PostgresMessages.writeParse(type.name(), query, parameterCount, INTEGER_TYPE_OID, output);

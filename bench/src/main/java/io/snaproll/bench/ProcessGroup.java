@@ -98,15 +98,16 @@ final class ProcessGroup implements AutoCloseable {
         .anyMatch(entry -> Files.isExecutable(Path.of(entry, programName)));
   }
 
-  /** Writes the marketplace schema to the temporary directory. */
-  Path writeSchemaFile() throws IOException {
-    return Files.writeString(
-        directory.resolve("marketplace.sql"), readResource("/marketplace.sql"));
+  /** Writes {@code schema} to the temporary directory. */
+  Path writeSchemaFile(String schema) throws IOException {
+    return Files.writeString(directory.resolve("schema.sql"), schema);
   }
 
-  static String readResource(String name) throws IOException {
+  static String readResource(String name) {
     try (InputStream resource = requireNonNull(ProcessGroup.class.getResourceAsStream(name))) {
       return new String(resource.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

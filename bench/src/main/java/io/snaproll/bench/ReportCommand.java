@@ -143,7 +143,7 @@ final class ReportCommand implements Callable<Integer> {
       }
     }
     Map<TileType, Long> sampleCounts = new EnumMap<>(TileType.class);
-    TileType.ALL.forEach(type -> sampleCounts.put(type, 0L));
+    TileType.STANDARD.forEach(type -> sampleCounts.put(type, 0L));
     selectEntries(entries, Sample.class).stream()
         .filter(sample -> step.equals(sample.step()))
         .forEach(sample -> sampleCounts.merge(sample.tile().type(), 1L, Long::sum));
@@ -194,7 +194,7 @@ final class ReportCommand implements Callable<Integer> {
     long snapshotId =
         replays.stream().mapToLong(EventReplay::getLastSnapshotId).max().orElseThrow();
     var endpoints = ClusterEndpoints.createForRunningCluster(servingUrls, List.of());
-    try (ClusterClient client = new ClusterClient(endpoints, marketplace)) {
+    try (ClusterClient client = new ClusterClient(endpoints, Tile.formatProbeTarget(marketplace))) {
       out.println(
           FinalStateCheck.compareViews(client, model, marketplace.getSellerCount(), snapshotId));
     }

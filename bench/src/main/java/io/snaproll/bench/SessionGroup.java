@@ -45,7 +45,7 @@ final class SessionGroup {
 
   /**
    * The time between two samples of one tile type, over all groups. The model scans many groups for
-   * a tile over all sellers.
+   * a ranking or a tile over all sellers.
    */
   enum Sampling {
     DENSE(Duration.ofMillis(10), Duration.ofMillis(250)),
@@ -61,7 +61,8 @@ final class SessionGroup {
     }
 
     long getIntervalNanos(TileType type) {
-      return (type.sellerCount > 0 ? sellerInterval : marketplaceInterval).toNanos();
+      boolean isScan = type.sellerCount == 0 || type.getTopRowCount() > 0;
+      return (isScan ? marketplaceInterval : sellerInterval).toNanos();
     }
   }
 
@@ -74,7 +75,7 @@ final class SessionGroup {
   record Settings(
       TileServer server,
       Marketplace marketplace,
-      TileMix tileMix,
+      TileDistribution tileMix,
       Routing routing,
       Sampling sampling,
       SampleSink sampleSink,
@@ -142,7 +143,7 @@ final class SessionGroup {
     setQueryRate(queryRate);
     long nowNanos = System.nanoTime();
     // A random phase keeps the groups from sampling at the same time.
-    for (TileType type : TileType.ALL) {
+    for (TileType type : settings.tileMix().listTypes()) {
       nextSampleNanos.put(type, nowNanos + random.nextLong(getSampleIntervalNanos(type)));
     }
     stopNanos = nowNanos + duration.toNanos();

@@ -24,13 +24,13 @@ final class SnaprollServer implements Server {
       BenchCluster cluster,
       Launcher launcher,
       ProcessGroup processes,
-      Marketplace marketplace,
+      String probeTarget,
       Settings settings) {
     this.settings = settings;
     this.cluster = cluster;
     this.launcher = launcher;
     this.processes = processes;
-    clusterClient = new ClusterClient(cluster.endpoints(), marketplace);
+    clusterClient = new ClusterClient(cluster.endpoints(), probeTarget);
     client = clusterClient.servingClient;
   }
 
@@ -43,12 +43,12 @@ final class SnaprollServer implements Server {
   public void loadHistory(Workload workload, PrintWriter out) throws InterruptedException {
     clusterClient.awaitReadiness(workload.monitor);
     // The model starts empty, so the cluster must too.
-    for (ViewModel view : workload.model.getViews()) {
-      String target = "/v1/rollups/" + view.getName() + "?group_by=currency";
+    for (View view : workload.dataset.views()) {
+      String target = "/v1/rollups/" + view + "?limit=1";
       if (!ApiClient.JSON.readTree(client.query(0, target, -1).body()).required("rows").isEmpty()) {
         throw new RunFailedException(
             "the cluster at %s already has rows in %s; the benchmark needs an empty lake"
-                .formatted(cluster.endpoints().servingUrls().getFirst(), view.getName()));
+                .formatted(cluster.endpoints().servingUrls().getFirst(), view));
       }
     }
     out.println(workload.loadHistory(clusterClient.getHistoryRequestCount()));
@@ -63,6 +63,7 @@ final class SnaprollServer implements Server {
             settings.pinCount(),
             client,
             workload.marketplace,
+            workload.dataset.tiles(),
             workload.checker::submitSample,
             workload.monitor);
     pins.start(duration);

@@ -71,7 +71,7 @@ final class SqlTileCodec implements TileCodec {
     pendingReadyMessageCount++;
     if (prepares) {
       PostgresMessages.writeParse(TOKEN_STATEMENT, SET_TOKEN + "$1", 0, 0, output);
-      for (TileType type : TileType.ALL) {
+      for (TileType type : TileType.STANDARD) {
         PostgresMessages.writeParse(
             type.name(), formatQuery(type, index -> "$" + (index + 1)), 0, 0, output);
       }

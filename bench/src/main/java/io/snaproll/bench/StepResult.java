@@ -73,7 +73,7 @@ record StepResult(
         "  %-20s %8s %8s %8s %8s".formatted("latency in ms", "p50", "p99", "p99.9", "checked"));
     lines.add(formatRow("page", queries.pages));
     lines.add(formatRow("any tile", queries.mergeTileLatencies()));
-    for (TileType type : TileType.ALL) {
+    for (TileType type : checkedCounts.keySet()) {
       lines.add(
           formatRow(type.getLabel(), queries.getTileLatencies(type))
               + " %8d".formatted(checkedCounts.get(type)));

@@ -46,7 +46,7 @@ final class StepRunner {
         () -> workload.events.getBacklog().compareTo(DRAINED_BACKLOG) < 0, DRAIN_TIMEOUT);
     long modelSnapshotId = checker.catchUp();
     Map<TileType, Long> checkedCounts = new EnumMap<>(TileType.class);
-    TileType.ALL.forEach(type -> checkedCounts.put(type, checker.getCheckedCount(type)));
+    workload.tileTypes.forEach(type -> checkedCounts.put(type, checker.getCheckedCount(type)));
     long initialStaleCount = checker.getStaleSampleCount();
     CpuUsage initialUsage = CpuUsage.readUsage(server);
     workload.events.takeStats();

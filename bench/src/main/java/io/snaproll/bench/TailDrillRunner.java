@@ -213,7 +213,7 @@ final class TailDrillRunner {
     String details =
         "reads of %s in ms: %s; peak memory %.2f -> %.2f GiB"
             .formatted(
-                TileType.ALL.stream().map(TileType::getLabel).toList(),
+                workload.tileTypes.stream().map(TileType::getLabel).toList(),
                 latenciesMillis,
                 initialPeakGib,
                 probe.readPeakResidentGib());

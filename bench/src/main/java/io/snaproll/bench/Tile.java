@@ -5,14 +5,18 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /**
- * One query of the revenue view. Days are inclusive and count from 1970-01-01. Only {@link
- * TileType#TOP_SELLERS} filters by {@code currency}.
+ * One query of a view. Days are inclusive and count from 1970-01-01. Only rankings filter by {@code
+ * currency}, and only {@link TileType#CATEGORY_SERIES} by {@code category}.
  */
-record Tile(TileType type, int[] sellerIds, int firstDay, int lastDay, int currency) {
+record Tile(TileType type, int[] sellerIds, int firstDay, int lastDay, int currency, int category) {
   static final String VIEW_NAME = "seller_daily_revenue";
   static final int TOP_SELLER_COUNT = 10;
 
   private static final double ENDS_TODAY_SHARE = 0.8;
+
+  Tile(TileType type, int[] sellerIds, int firstDay, int lastDay, int currency) {
+    this(type, sellerIds, firstDay, lastDay, currency, 0);
+  }
 
   /** Draws the range, the other sellers and the currency of a tile of {@code pageSellerId}. */
   static Tile draw(
@@ -34,8 +38,13 @@ record Tile(TileType type, int[] sellerIds, int firstDay, int lastDay, int curre
       }
       sellerIds[index] = sellerId;
     }
-    int currency = random.nextInt(Marketplace.CURRENCIES.size());
-    return new Tile(type, sellerIds, lastDay - dayCount + 1, lastDay, currency);
+    int currency =
+        type == TileType.TOP_PRODUCTS
+            ? Marketplace.getMainCurrency(pageSellerId)
+            : random.nextInt(Marketplace.CURRENCIES.size());
+    int category =
+        type == TileType.CATEGORY_SERIES ? random.nextInt(NormalizedRows.CATEGORIES.size()) : 0;
+    return new Tile(type, sellerIds, lastDay - dayCount + 1, lastDay, currency, category);
   }
 
   /** A query over all sellers, which needs every shard. */
@@ -55,7 +64,10 @@ record Tile(TileType type, int[] sellerIds, int firstDay, int lastDay, int curre
 
   /** Appends the view and the query string, as in an element of a page. */
   StringBuilder appendQuery(StringBuilder target) {
-    target.append(VIEW_NAME + "?");
+    target.append(type.view).append('?');
+    if (type == TileType.CATEGORY_SERIES) {
+      target.append("category=").append(NormalizedRows.CATEGORIES.get(category)).append('&');
+    }
     for (int index = 0; index < sellerIds.length; index++) {
       target.append(index == 0 ? "seller_id=" : "").append(sellerIds[index]);
       target.append(index == sellerIds.length - 1 ? '&' : ',');
@@ -67,9 +79,10 @@ record Tile(TileType type, int[] sellerIds, int firstDay, int lastDay, int curre
       target.append(separator).append(dimension.getColumnName());
       separator = ",";
     }
-    if (type == TileType.TOP_SELLERS) {
+    if (type.getTopRowCount() > 0) {
       target.append("&currency=").append(Marketplace.CURRENCIES.get(currency));
-      target.append("&order_by=-net_cents&limit=" + TOP_SELLER_COUNT);
+      target.append("&order_by=-").append(type.view.measureNames.getLast());
+      target.append("&limit=").append(type.getTopRowCount());
     }
     return target;
   }

@@ -1,5 +1,7 @@
 package io.snaproll.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +25,7 @@ final class UnreadTag {
         0, "PUT", "/v1/tags/" + NAME, "{\"snapshot_id\":" + workload.checker.catchUp() + "}");
     Marketplace marketplace = workload.marketplace;
     SplittableRandom random = new SplittableRandom();
-    for (TileType type : TileType.ALL) {
+    for (TileType type : workload.tileTypes) {
       Tile tile =
           Tile.draw(marketplace, random, type, type.maxDayCount, marketplace.drawSellerId(random));
       expectedRowsByTarget.put(
@@ -43,8 +45,8 @@ final class UnreadTag {
       long startNanos = System.nanoTime();
       String body = client.query(0, entry.getKey(), -1).body();
       latenciesMillis.add((System.nanoTime() - startNanos) / 1_000_000);
-      List<?> rows =
-          ApiClient.JSON.treeToValue(ApiClient.JSON.readTree(body).required("rows"), List.class);
+      Map<?, ?> answer = AnswerChecker.ANSWER_READER.readValue(body);
+      List<?> rows = (List<?>) requireNonNull(answer.get("rows"));
       AnswerChecker.requireEqualRows(entry.getKey(), entry.getValue(), rows);
     }
     return latenciesMillis;

@@ -13,35 +13,35 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The expected groups of one view. The first measure counts rows, and a group exists exactly while
- * it is positive. Groups are indexed by day, since every tile has a range of days. With a {@link
- * DenseHistory}, the stored measures are differences from it. Concurrent reads are safe while
- * nothing is added.
+ * The expected groups of one view. Every row adds a positive number to the first stored value, so a
+ * group exists exactly while that is positive. Groups are indexed by day, since every tile has a
+ * range of days. With a {@link DenseHistory}, the stored measures are differences from it.
+ * Concurrent reads are safe while nothing is added.
  */
 final class ViewModel {
-  private final String name;
-  private final List<Dimension> dimensions;
-  private final List<String> measureNames;
+  private final View view;
   private final Int2ObjectOpenHashMap<Long2ObjectMap<long[]>> groupsByDay =
       new Int2ObjectOpenHashMap<>();
   private final List<DenseHistory> denseHistories = new ArrayList<>();
 
-  ViewModel(String name, List<Dimension> dimensions, List<String> measureNames) {
-    this.name = name;
-    this.dimensions = dimensions;
-    this.measureNames = measureNames;
+  ViewModel(View view) {
+    this.view = view;
   }
 
   String getName() {
-    return name;
+    return view.toString();
+  }
+
+  boolean hasSellers() {
+    return view.hasSellers();
   }
 
   List<Dimension> getDimensions() {
-    return dimensions;
+    return view.dimensions;
   }
 
   List<String> getColumnNames(List<Dimension> groupBy) {
-    return listColumnNames(groupBy, measureNames);
+    return listColumnNames(groupBy, view.measureNames);
   }
 
   static List<String> listColumnNames(List<Dimension> groupBy, List<String> measureNames) {
@@ -73,6 +73,40 @@ final class ViewModel {
     if (isZero(addMeasures(groups, key, measures))) {
       groups.remove(key);
     }
+  }
+
+  /** Returns 0 for an absent group. */
+  long getStoredValue(long key, int valueIndex) {
+    long[] values = getGroups(Dimension.DAY.unpack(key)).get(key);
+    return values == null ? 0 : values[valueIndex];
+  }
+
+  void readStoredGroups(int firstDay, int lastDay, DenseHistory.GroupConsumer consumer) {
+    for (int day = firstDay; day <= lastDay; day++) {
+      for (Long2ObjectMap.Entry<long[]> group : Long2ObjectMaps.fastIterable(getGroups(day))) {
+        consumer.acceptGroup(group.getLongKey(), group.getValue());
+      }
+    }
+  }
+
+  /** Sums the groups of {@code tile}. A tile of a measure that is no sum keeps each group apart. */
+  List<List<@Nullable Object>> computeRows(Tile tile) {
+    Aggregation aggregation = startAggregation(tile.type().getGroupBy());
+    if (tile.type().getTopRowCount() > 0) {
+      aggregation.includeRankedGroups(tile);
+      return aggregation.toTopRows(tile.type().getTopRowCount());
+    }
+    if (tile.sellerIds().length == 0) {
+      aggregation.includeDayTotals(tile.firstDay(), tile.lastDay());
+    }
+    for (int sellerId : tile.sellerIds()) {
+      aggregation.includeSeller(sellerId, tile.firstDay(), tile.lastDay());
+    }
+    return aggregation.toRows();
+  }
+
+  private Long2ObjectMap<long[]> getGroups(int day) {
+    return groupsByDay.getOrDefault(day, Long2ObjectMaps.emptyMap());
   }
 
   /** Starts a query that sums over the dimensions that are not in {@code groupBy}. */
@@ -112,38 +146,43 @@ final class ViewModel {
       keyMask = Dimension.combineMasks(groupBy);
     }
 
-    /** Includes the groups of one seller, in a view whose last dimension is the currency. */
+    /** Includes the groups of one seller, in a view without products. */
     void includeSeller(int sellerId, int firstDay, int lastDay) {
       includeDenseGroups(sellerId, firstDay, lastDay);
+      int maxReason = view.dimensions.contains(Dimension.REASON) ? Orders.REFUND_REASONS.size() : 0;
       for (int day = firstDay; day <= lastDay; day++) {
         for (int currency = 0; currency < Marketplace.CURRENCIES.size(); currency++) {
-          includeStoredGroup(Dimension.packKey(sellerId, day, currency));
+          for (int reason = 0; reason <= maxReason; reason++) {
+            includeStoredGroup(
+                Dimension.packKey(sellerId, day, currency) | Dimension.REASON.pack(reason));
+          }
         }
       }
     }
 
     /** Includes all sellers, in a query that does not group by seller. */
     void includeDayTotals(int firstDay, int lastDay) {
+      readStoredGroups(firstDay, lastDay, this::addGroup);
       for (int day = firstDay; day <= lastDay; day++) {
-        includeStoredDay(day, this::addGroup);
         for (DenseHistory history : denseHistories) {
           history.readDayTotals(day, this::addGroup);
         }
       }
     }
 
-    /** Includes all sellers in one currency, in a query that does not group by day. */
-    void includeSellerTotals(int firstDay, int lastDay, int currency) {
+    /** Includes one currency of one seller or of all, in a query that does not group by day. */
+    private void includeRankedGroups(Tile tile) {
+      int[] sellerIds = tile.sellerIds();
       DenseHistory.GroupConsumer filter =
           (key, measures) -> {
-            if (Dimension.CURRENCY.unpack(key) == currency) {
+            if (Dimension.CURRENCY.unpack(key) == tile.currency()
+                && (sellerIds.length == 0 || Dimension.SELLER.unpack(key) == sellerIds[0])) {
               addGroup(key, measures);
             }
           };
-      denseHistories.forEach(history -> history.readSellerTotals(firstDay, lastDay, filter));
-      for (int day = firstDay; day <= lastDay; day++) {
-        includeStoredDay(day, filter);
-      }
+      denseHistories.forEach(
+          history -> history.readSellerTotals(tile.firstDay(), tile.lastDay(), filter));
+      readStoredGroups(tile.firstDay(), tile.lastDay(), filter);
     }
 
     void includeDenseGroups(int sellerId, int firstDay, int lastDay) {
@@ -165,7 +204,7 @@ final class ViewModel {
 
     /** Returns the rows with the highest last measure. Ties are in the default order. */
     List<List<@Nullable Object>> toTopRows(int rowCount) {
-      int measureIndex = measureNames.size() - 1;
+      int measureIndex = view.measureNames.size() - 1;
       long[] keys = streamKeys().toArray();
       long[] negatedSums = Arrays.stream(keys).map(key -> -sums.get(key)[measureIndex]).toArray();
       LongArrays.radixSort(negatedSums, keys);
@@ -179,24 +218,12 @@ final class ViewModel {
     private List<@Nullable Object> toRow(long key) {
       List<@Nullable Object> row = new ArrayList<>();
       groupBy.forEach(dimension -> row.add(dimension.getValue(key)));
-      for (long sum : sums.get(key)) {
-        row.add(sum);
-      }
+      row.addAll(view.computeMeasures(sums.get(key)));
       return row;
-    }
-
-    private void includeStoredDay(int day, DenseHistory.GroupConsumer consumer) {
-      for (Long2ObjectMap.Entry<long[]> group : Long2ObjectMaps.fastIterable(getGroups(day))) {
-        consumer.acceptGroup(group.getLongKey(), group.getValue());
-      }
     }
 
     private void addGroup(long key, long[] measures) {
       addMeasures(sums, key & keyMask, measures);
-    }
-
-    private Long2ObjectMap<long[]> getGroups(int day) {
-      return groupsByDay.getOrDefault(day, Long2ObjectMaps.emptyMap());
     }
   }
 }

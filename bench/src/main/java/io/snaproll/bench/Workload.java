@@ -1,42 +1,43 @@
 package io.snaproll.bench;
 
-import java.util.SplittableRandom;
+import java.util.List;
 
 /** The event stream of one run, wired to its model and checker. Used by the main thread. */
 final class Workload implements AutoCloseable {
   final Marketplace marketplace;
   final RunMonitor monitor;
   final AnswerChecker checker;
-  final EventGenerator generator;
   final EventStream events;
+  final Dataset dataset;
+  final List<TileType> tileTypes;
 
   /** May be read only after {@link AnswerChecker#catchUp}, while no events are sent. */
-  final Model model;
+  final AnswerModel model;
 
-  private final HistorySize history;
-
-  Workload(
-      EventSink sink,
-      Marketplace marketplace,
-      HistorySize history,
-      SplittableRandom random,
-      RunMonitor monitor) {
-    this.marketplace = marketplace;
-    this.history = history;
+  Workload(EventSink sink, Dataset dataset, RunMonitor monitor) {
+    this.dataset = dataset;
     this.monitor = monitor;
-    Orders orders = new Orders(random.nextLong(), marketplace, history);
-    model = new Model(orders);
+    marketplace = dataset.marketplace();
+    tileTypes = dataset.tiles().listTypes();
+    model = dataset.model();
     checker = new AnswerChecker(model, monitor);
-    generator = new EventGenerator(random.split(), history);
-    events = new EventStream(sink, orders, generator, checker, monitor);
+    events = new EventStream(sink, dataset.encoder(), dataset.generator(), checker, monitor);
   }
 
   /** Loads the history with {@code requestCount} requests in flight, and returns a report. */
   String loadHistory(int requestCount) throws InterruptedException {
-    return events.loadHistory(history.countOrders(), requestCount);
+    return events.loadHistory(
+        dataset.dimensionRowCount() + dataset.historyEventCount(), requestCount);
   }
 
-  /** Stops the events, compares every group of both views with the model, and returns a report. */
+  /** Formats {@code byteCount} of state for each event so far, apart from the dimensions' rows. */
+  String formatBytesPerEvent(long byteCount) {
+    long eventCount = events.getAcknowledgedEventCount() - dataset.dimensionRowCount();
+    return "%,d MB (%.0f bytes per event)"
+        .formatted(byteCount / 1_000_000, (double) byteCount / eventCount);
+  }
+
+  /** Stops the events, compares every group of every view with the model, and returns a report. */
   String checkFinalState(FinalStateCheck.Exporter exporter) throws InterruptedException {
     events.stop();
     return FinalStateCheck.compareViews(

@@ -4,7 +4,10 @@ package io.snaproll.bench;
 enum WorkloadKind {
   STANDARD,
   /** Adds a {@link DenseHistory}, TLS, a token for each seller, a lake on S3 and pins. */
-  PRODUCTION;
+  PRODUCTION,
+
+  /** The six tables and eight views of {@code examples/normalized.sql}. */
+  NORMALIZED;
 
   @Override
   public String toString() {

@@ -30,7 +30,7 @@ class DenseHistoryTest {
     Map<Integer, Integer> versionsByOrderIndex = new HashMap<>();
     for (long[] events :
         List.of(
-            generator.generateNewOrders(history.countOrders()),
+            generator.generateHistoryEvents(history.countOrders()),
             generator.generateLiveEvents(100_000))) {
       for (long event : events) {
         model.applyEvent(event);
@@ -44,7 +44,7 @@ class DenseHistoryTest {
             .filter(order -> order.state() == Orders.State.PLACED)
             .toList();
 
-    for (TileType type : TileType.ALL) {
+    for (TileType type : TileType.STANDARD) {
       for (int index = 0; index < 5; index++) {
         Tile tile =
             Tile.draw(

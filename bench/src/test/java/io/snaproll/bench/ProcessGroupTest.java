@@ -16,7 +16,7 @@ class ProcessGroupTest {
     ProcessHandle server;
     Path schemaFile;
     try (ProcessGroup processes = new ProcessGroup(monitor)) {
-      schemaFile = processes.writeSchemaFile();
+      schemaFile = processes.writeSchemaFile(Dataset.readStandardSchema());
       assertThat(schemaFile).content().contains("seller_daily_revenue");
       server = processes.startServer("node1", new ProcessBuilder("sleep", "600"));
     }

@@ -21,7 +21,7 @@ class WorkloadMixTest {
     Set<Long> sentEvents = new HashSet<>();
     Map<Integer, Integer> highestVersions = new HashMap<>();
     Map<String, Integer> counts = new HashMap<>();
-    for (long event : generator.generateNewOrders(50_000)) {
+    for (long event : generator.generateHistoryEvents(50_000)) {
       sentEvents.add(event);
       highestVersions.put(Orders.getOrderIndex(event), 1);
     }

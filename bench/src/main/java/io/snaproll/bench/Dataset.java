@@ -1,0 +1,69 @@
+package io.snaproll.bench;
+
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * What a workload sends and asks, and the model that knows the answers.
+ *
+ * @param dimensionRowCount the rows of sellers, products and rates that precede the history's
+ *     events
+ */
+record Dataset(
+    Marketplace marketplace,
+    String schema,
+    List<View> views,
+    EventEncoder encoder,
+    EventSequence generator,
+    int dimensionRowCount,
+    int historyEventCount,
+    TileDistribution tiles,
+    AnswerModel model) {
+
+  static String readStandardSchema() {
+    return ProcessGroup.readResource("/marketplace.sql");
+  }
+
+  static Dataset createStandard(
+      Marketplace marketplace, HistorySize history, SplittableRandom random) {
+    Orders orders = new Orders(random.nextLong(), marketplace, history);
+    return new Dataset(
+        marketplace,
+        readStandardSchema(),
+        List.of(View.SELLER_DAILY_REVENUE, View.SELLER_DAILY_REFUNDS),
+        orders,
+        new EventGenerator(random.split(), history),
+        0,
+        history.countOrders(),
+        TileMix.STANDARD,
+        new Model(orders));
+  }
+
+  static Dataset createNormalized(
+      Marketplace marketplace,
+      int productCount,
+      int historyEventCount,
+      List<View> views,
+      SplittableRandom random) {
+    int historyOrderCount = NormalizedGenerator.estimateOrderCount(historyEventCount);
+    var rows = new NormalizedRows(random.nextLong(), marketplace, productCount, historyOrderCount);
+    return new Dataset(
+        marketplace,
+        View.removeOtherViews(ProcessGroup.readResource("/normalized.sql"), views),
+        views,
+        new NormalizedEncoder(rows),
+        new NormalizedGenerator(rows, random.split(), System::nanoTime),
+        rows.countDimensionRows(),
+        historyEventCount,
+        new NormalizedTileMix(views),
+        new NormalizedModel(rows, views));
+  }
+
+  /** The query that shows a snapshot to be visible. All views share their snapshots. */
+  String formatProbeTarget() {
+    return views.contains(View.SELLER_DAILY_REVENUE)
+        ? Tile.formatProbeTarget(marketplace)
+        : "/v1/rollups/%s?seller_id=%d&limit=1"
+            .formatted(views.getFirst(), marketplace.getLeastReadSellerId());
+  }
+}
