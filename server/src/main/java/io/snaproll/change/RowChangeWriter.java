@@ -77,7 +77,7 @@ public final class RowChangeWriter {
   private ArrangedRows getCodec(Arrangement target) {
     ArrangedRows codec = codecsByArrangementId.get(target.id());
     if (codec == null) {
-      codec = new ArrangedRows(target.columns(), target.keyColumnCount());
+      codec = new ArrangedRows(target.fields(), target.keyColumnCount());
       codecsByArrangementId.put(target.id(), codec);
     }
     return codec;

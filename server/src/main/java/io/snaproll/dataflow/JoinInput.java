@@ -4,8 +4,8 @@ import io.snaproll.change.ArrangedRows;
 import io.snaproll.change.RowChange;
 import io.snaproll.dataflow.RowTree.WeightedRow;
 import io.snaproll.schema.Arrangement;
+import io.snaproll.schema.BoundOperator;
 import io.snaproll.schema.Contribution;
-import io.snaproll.schema.Join;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.View;
 import java.io.IOException;
@@ -38,13 +38,13 @@ final class JoinInput {
     Side(Arrangement arrangement, int firstColumnIndex) {
       this(
           arrangement,
-          new ArrangedRows(arrangement.columns(), arrangement.keyColumnCount()),
+          new ArrangedRows(arrangement.fields(), arrangement.keyColumnCount()),
           firstColumnIndex);
     }
   }
 
   private final View view;
-  private final Join join;
+  private final BoundOperator join;
   private final PageStore store;
   private final Side own;
   private final Side other;
@@ -62,19 +62,19 @@ final class JoinInput {
   private long remainingWeight;
 
   /** {@code changes} are of one input, in {@link RowChange#ORDER}, and have distinct rows. */
-  JoinInput(View view, Join join, PageStore store, List<RowChange> changes) {
+  JoinInput(View view, BoundOperator join, PageStore store, List<RowChange> changes) {
     this.view = view;
     this.join = join;
     this.store = store;
     this.changes = changes;
-    Side left = new Side(join.left(), 0);
-    Side right = new Side(join.right(), join.left().columns().size());
-    boolean isLeft = changes.getFirst().arrangementId() == join.left().id();
+    Side left = new Side(join.inputs().getFirst(), 0);
+    Side right = new Side(join.inputs().getLast(), join.inputs().getFirst().fields().size());
+    boolean isLeft = changes.getFirst().arrangementId() == join.inputs().getFirst().id();
     own = isLeft ? left : right;
     other = isLeft ? right : left;
-    pair = new RowBatch(join.output().input(), 1);
+    pair = new RowBatch(join.flows().getFirst().input(), 1);
     var _ = pair.addRow();
-    contribution = new Contribution(join.output());
+    contribution = new Contribution(join.flows().getFirst());
   }
 
   /** Continues until {@link OperatorOutput#shouldYield}, and returns whether it has finished. */
@@ -154,12 +154,12 @@ final class JoinInput {
   private void appendPair(WeightedRow row, WeightedRow matchingRow, OperatorOutput output) {
     output.recordInput(PAIR_COST_BYTES + row.row().length + matchingRow.row().length);
     own.codec().decodeValues(row.row(), pair, own.firstColumnIndex());
-    if (join.output().evaluate(pair, 0, contribution)) {
+    if (join.flows().getFirst().evaluate(pair, 0, contribution)) {
       long weight =
           remainingWeight != 0
               ? remainingWeight
               : Math.multiplyExact(row.weight(), matchingRow.weight());
-      remainingWeight = weight - output.append(view, join.output(), contribution, weight);
+      remainingWeight = weight - output.append(view, join.flows().getFirst(), contribution, weight);
     }
   }
 }

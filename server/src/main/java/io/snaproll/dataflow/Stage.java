@@ -1,7 +1,7 @@
 package io.snaproll.dataflow;
 
 import io.snaproll.change.RowChange;
-import io.snaproll.schema.Join;
+import io.snaproll.schema.BoundOperator;
 import io.snaproll.schema.View;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Stage {
   private static final int CHANGE_OVERHEAD_BYTES = 80;
 
-  private record ViewJoin(View view, Join join) {}
+  private record ViewJoin(View view, BoundOperator join) {}
 
   private final PageStore store;
   private final long maxBatchBytes;
@@ -35,10 +35,10 @@ public final class Stage {
     this.maxBatchBytes = maxBatchBytes;
     this.store = store;
     for (View view : views) {
-      for (Join join : view.joins()) {
-        if (join.left().stage() == stage) {
-          joinsByArrangementId.put(join.left().id(), new ViewJoin(view, join));
-          joinsByArrangementId.put(join.right().id(), new ViewJoin(view, join));
+      for (BoundOperator join : view.operators()) {
+        if (join.stage() == stage) {
+          joinsByArrangementId.put(join.inputs().getFirst().id(), new ViewJoin(view, join));
+          joinsByArrangementId.put(join.inputs().getLast().id(), new ViewJoin(view, join));
         }
       }
     }

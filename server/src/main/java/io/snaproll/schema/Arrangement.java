@@ -3,7 +3,21 @@ package io.snaproll.schema;
 import java.util.List;
 
 /**
- * Describes the state of one input of an operator: a weighted multiset of rows, which the operator
- * buckets of {@code stage} divide by the hash of the first {@code keyColumnCount} columns.
+ * The state of one input of operators, as {@link ViewPlan.Arrangement} describes it. The operator
+ * buckets of {@code stage} divide it by the hash of the first {@code keyColumnCount} fields.
+ *
+ * @param accumulatorCount 1 for a plain arrangement, which has only the weight
  */
-public record Arrangement(int id, int stage, int keyColumnCount, List<Column> columns) {}
+public record Arrangement(
+    int id,
+    int stage,
+    int keyColumnCount,
+    List<Column> fields,
+    boolean isGrouped,
+    List<Measure> measures,
+    int accumulatorCount) {
+  /** Returns the number of columns that operators see. */
+  public int countColumns() {
+    return fields.size() + measures.size();
+  }
+}

@@ -1,9 +1,12 @@
 package io.snaproll.schema;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+
 /**
  * The SQL type of a column, dimension or measure. Precision and scale are 0 unless the kind is
  * DECIMAL. A VARCHAR value is a UTF-8 {@code byte[]}; every other value is a {@code long}.
  */
+@JsonIgnoreProperties({"varchar", "integer", "numeric", "temporal"})
 public record ColumnType(Kind kind, int precision, int scale) {
   /** The widest DECIMAL column; its unscaled values fit a {@code long}. */
   public static final int MAX_COLUMN_PRECISION = 18;

@@ -1,6 +1,5 @@
 package io.snaproll.schema;
 
-import io.snaproll.schema.plan.ViewPlan;
 import java.lang.ref.WeakReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,6 @@
 package io.snaproll.schema;
 
 import io.snaproll.schema.JoinOrder.Step;
-import io.snaproll.schema.plan.Scalar;
-import io.snaproll.schema.plan.ViewPlan;
 import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Call;
 import io.snaproll.schema.syntax.Expression.Slot;
@@ -24,11 +22,14 @@ final class JoinPlanner {
   private final ViewStatement statement;
   private final JoinExpressions expressions;
   private final IntSupplier arrangementIds;
+  private final ExpressionCompiler compiler;
+  private final List<ViewPlan.Arrangement> arrangements = new ArrayList<>();
   private final List<Expression> conditions = new ArrayList<>();
 
   private JoinPlanner(
       ViewStatement statement, ExpressionCompiler compiler, IntSupplier arrangementIds) {
     this.statement = statement;
+    this.compiler = compiler;
     this.arrangementIds = arrangementIds;
     expressions = new JoinExpressions(statement.scope(), compiler);
     addConditions(statement.resolveColumns(statement.filter()));
@@ -38,6 +39,7 @@ final class JoinPlanner {
   static ViewPlan planView(
       ViewStatement statement,
       List<String> names,
+      List<Measure> measures,
       int shardDimensionIndex,
       int unitDimensionIndex,
       ExpressionCompiler compiler,
@@ -51,23 +53,70 @@ final class JoinPlanner {
     outputs.forEach(planner.expressions::requireInfallible);
     List<Step> steps =
         new JoinOrder(statement, planner.expressions, planner.conditions).chooseSteps();
-    Relation relation = planner.planRelation(steps, outputs);
+    List<Expression> values = new ArrayList<>();
+    List<ViewPlan.Field> dimensions = new ArrayList<>();
+    for (int i = 0; i < outputs.size(); i++) {
+      if (!JoinExpressions.isAggregate(outputs.get(i))) {
+        values.add(outputs.get(i));
+        dimensions.add(planner.describeField(names.get(i), outputs.get(i)));
+      }
+    }
+    List<Expression> aggregates = outputs.stream().filter(JoinExpressions::isAggregate).toList();
+    for (int i = 0; i < aggregates.size(); i++) {
+      values.addAll(listAddends(aggregates.get(i), measures.get(i)));
+    }
+    Relation relation = planner.planRelation(steps, values);
+    List<Scalar> scalars = relation.values().stream().map(Scalar::new).toList();
     SellerIsolation isolation =
         new SellerIsolation(statement, planner.expressions, planner.conditions);
     return new ViewPlan(
         ViewPlan.CURRENT_VERSION,
-        (ViewPlan.Join) relation.source(),
-        new Scalar(relation.filter()),
-        IntStream.range(0, names.size())
-            .mapToObj(i -> new ViewPlan.Output(names.get(i), new Scalar(relation.values().get(i))))
-            .toList(),
-        shardDimensionIndex,
-        unitDimensionIndex,
-        IntStream.range(0, names.size())
-            .filter(i -> !JoinExpressions.isAggregate(outputs.get(i)))
-            .filter(i -> isolation.isIsolating(names.get(i), outputs.get(i)))
-            .mapToObj(names::get)
-            .toList());
+        planner.arrangements,
+        new ViewPlan.Output(
+            dimensions,
+            dimensions.size(),
+            measures,
+            List.of(
+                new ViewPlan.Flow(
+                    relation.source(),
+                    new Scalar(relation.filter()),
+                    scalars.subList(0, dimensions.size()),
+                    scalars.subList(dimensions.size(), scalars.size()))),
+            shardDimensionIndex,
+            unitDimensionIndex,
+            -1,
+            IntStream.range(0, names.size())
+                .filter(i -> !JoinExpressions.isAggregate(outputs.get(i)))
+                .filter(i -> isolation.isIsolating(names.get(i), outputs.get(i)))
+                .mapToObj(names::get)
+                .toList()));
+  }
+
+  private static List<Expression> listAddends(Expression node, Measure measure) {
+    boolean isFiltered = node.isCallOf(Operator.FILTER);
+    Call call = (Call) (isFiltered ? ((Call) node).getOperand(0) : node);
+    Expression argument = call.operands().isEmpty() ? ViewStatement.TRUE : call.getOperand(0);
+    if (isFiltered) {
+      List<Expression> operands =
+          List.of(((Call) node).getOperand(1), argument, new Expression.NullLiteral());
+      argument = new Call(Operator.CASE, operands, node.getSource());
+    }
+    Expression isNull = new Call(Operator.IS_NULL, List.of(argument), node.getSource());
+    Expression isNotNull = new Call(Operator.NOT, List.of(isNull), node.getSource());
+    if (call.operator() == Operator.COUNT) {
+      return measure.accumulatorIndex() == 0 ? List.of() : List.of(isNotNull);
+    }
+    return measure.nonNullCountIndex() < 0 ? List.of(argument) : List.of(argument, isNotNull);
+  }
+
+  private ViewPlan.Field describeField(String name, Expression node) {
+    TypedExpression value = compiler.compileValue(node);
+    return new ViewPlan.Field(
+        name,
+        value.type(),
+        value.nullable(),
+        compiler.padding.findType(value.formula()),
+        value.bucketWidth());
   }
 
   private void addConditions(Expression condition) {
@@ -101,10 +150,11 @@ final class JoinPlanner {
     // The first pass collects the columns, whose count decides the indexes of the right side's.
     values.forEach(columns::replaceInputs);
     var _ = columns.replaceInputs(filter);
-    ViewPlan.Input left = createInput(planRelation(leftSteps, columns.left));
-    ViewPlan.Input right = createInput(planScan(step.inputIndex(), columns.right));
+    int leftId = addInput(planRelation(leftSteps, columns.left), columns.left, steps);
+    int rightId = addInput(planScan(step.inputIndex(), columns.right), columns.right, steps);
     return new Relation(
-        new ViewPlan.Join(step.leftKeys().size(), left, right),
+        new ViewPlan.Join(
+            ViewPlan.JoinType.INNER, leftId, rightId, new Scalar(ViewStatement.TRUE), false),
         columns.replaceInputs(filter),
         values.stream().map(columns::replaceInputs).toList());
   }
@@ -122,12 +172,22 @@ final class JoinPlanner {
         values.stream().map(value -> JoinExpressions.shiftColumns(value, shift)).toList());
   }
 
-  private ViewPlan.Input createInput(Relation relation) {
-    return new ViewPlan.Input(
-        arrangementIds.getAsInt(),
-        relation.source(),
-        new Scalar(relation.filter()),
-        relation.values().stream().map(Scalar::new).toList());
+  private int addInput(Relation relation, List<Expression> columns, List<Step> steps) {
+    arrangements.add(
+        new ViewPlan.Arrangement(
+            arrangementIds.getAsInt(),
+            steps.size() - 1,
+            steps.getLast().leftKeys().size(),
+            columns.stream().map(column -> describeField("", column)).toList(),
+            false,
+            List.of(),
+            List.of(
+                new ViewPlan.Flow(
+                    relation.source(),
+                    new Scalar(relation.filter()),
+                    relation.values().stream().map(Scalar::new).toList(),
+                    List.of()))));
+    return arrangements.getLast().id();
   }
 
   /** The columns of a join's two inputs, as expressions over the statement's scope. */

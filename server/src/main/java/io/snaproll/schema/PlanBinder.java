@@ -1,27 +1,43 @@
 package io.snaproll.schema;
 
-import io.snaproll.schema.plan.Scalar;
-import io.snaproll.schema.plan.ViewPlan;
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.snaproll.schema.ViewPlan.Field;
+import io.snaproll.schema.ViewPlan.JoinType;
 import io.snaproll.schema.syntax.Expression;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Compiles the expressions of a stored plan. It makes no choice. One thread uses it. */
+/**
+ * Compiles the expressions of a stored plan. It makes no choice, and throws an
+ * IllegalArgumentException for a plan that violates {@link ViewPlan}'s rules. One thread uses it.
+ */
 final class PlanBinder {
-  /** The rows of a source. {@code inputs} is empty for a table, and else has a join's two. */
-  private record Rows(Table table, Scope scope, List<Arrangement> inputs) {}
+  private static final Scalar TRUE = new Scalar(new Expression.BooleanLiteral(true));
 
-  private record ArrangedRows(Arrangement arrangement, Scope.Input columns) {}
+  /** An arrangement, and the columns that operators see. */
+  private record Input(Arrangement arrangement, List<Field> columns) {}
+
+  /** The rows of a source. {@code operator} is null for a scan. */
+  private record Rows(Table table, Scope scope, @Nullable BoundOperator operator) {}
 
   private final List<Table> tables;
   private final ZoneResolver zones;
   private final int ddlVersion;
+  private final Map<Integer, Input> inputsById = new HashMap<>();
+  private final Map<ViewPlan.Source, Rows> rowsBySource = new LinkedHashMap<>();
   private final List<Projection> scans = new ArrayList<>();
-  private final List<Join> joins = new ArrayList<>();
   private final Set<String> zoneNames = new HashSet<>();
   private boolean hasZoneColumn;
   private int textShareCount;
@@ -34,35 +50,138 @@ final class PlanBinder {
   }
 
   View bindView(int id, String name, ViewPlan plan, String sql, Supplier<ViewFormula> formula) {
-    Rows rows = bindSource(plan.source());
-    ExpressionCompiler compiler = new ExpressionCompiler(rows.scope(), zones, ddlVersion);
-    AggregationCompiler outputs = new AggregationCompiler(compiler);
-    Aggregation aggregation =
-        outputs.compileAggregation(
-            rows.table(),
-            plan.filter().expression(),
-            plan.outputs().stream()
-                .map(out -> new ViewStatement.Output(out.value().expression(), out.name()))
-                .toList());
-    addProjection(rows, aggregation.projection(), outputs.dimensionNodes, compiler);
+    plan.arrangements().forEach(this::bindArrangement);
+    ViewPlan.Output output = plan.output();
+    Projection firstFlow = bindFlows(output.flows(), output.dimensions(), null);
     View.Query query =
         new View.Query(
             sql,
             formula,
             new View.ZoneUsage(Set.copyOf(zoneNames), hasZoneColumn),
             List.copyOf(scans),
-            List.copyOf(joins),
-            aggregation,
-            plan.isolatingDimensions(),
-            textShareCount);
+            rowsBySource.values().stream()
+                .flatMap(rows -> Stream.ofNullable(rows.operator()))
+                .toList(),
+            new Aggregation(
+                firstFlow,
+                Lists.transform(output.dimensions(), Field::textType),
+                Lists.transform(output.dimensions(), Field::bucketWidth),
+                output.measures()),
+            output.isolatingDimensions(),
+            Math.max(1, textShareCount));
     View.Layout layout =
         new View.Layout(
-            aggregation.projection().columns().size(),
-            plan.shardDimensionIndex(),
-            plan.unitDimensionIndex(),
-            -1,
-            -1);
+            output.declaredDimensionCount(),
+            output.shardDimensionIndex(),
+            output.unitDimensionIndex(),
+            output.rangeDimensionIndex(),
+            firstFlow.accumulatorCount() - 1);
     return new View(id, name, query, layout, true);
+  }
+
+  private void bindArrangement(ViewPlan.Arrangement plan) {
+    int addendCount = plan.flows().getFirst().addends().size();
+    checkArgument(
+        plan.isGrouped() || (addendCount == 0 && plan.measures().isEmpty()),
+        "the plain arrangement id=%s has addends or measures",
+        plan.id());
+    Arrangement arrangement =
+        new Arrangement(
+            plan.id(),
+            plan.stage(),
+            plan.keyColumnCount(),
+            toColumns(plan.fields()),
+            plan.isGrouped(),
+            plan.measures(),
+            plan.isGrouped() ? addendCount + 2 : 1);
+    var _ = bindFlows(plan.flows(), plan.fields(), arrangement);
+    List<Field> columns = new ArrayList<>(plan.fields());
+    for (Measure measure : plan.measures()) {
+      boolean isNullable = measure.nonNullCountIndex() >= 0;
+      columns.add(new Field(measure.name(), measure.type(), isNullable, TextType.TEXT, 1));
+    }
+    inputsById.put(plan.id(), new Input(arrangement, columns));
+  }
+
+  /** Returns the first flow. A null {@code target} stands for the shards. */
+  private Projection bindFlows(
+      List<ViewPlan.Flow> flows, List<Field> fields, @Nullable Arrangement target) {
+    List<Projection> projections = new ArrayList<>();
+    for (ViewPlan.Flow flow : flows) {
+      checkArgument(
+          flow.columns().size() == fields.size()
+              && flow.addends().size() == flows.getFirst().addends().size(),
+          "the columns or addends of %s do not fit its target",
+          flow);
+      Rows rows = rowsBySource.computeIfAbsent(flow.source(), this::bindSource);
+      Projection projection = bindFlow(rows, flow, fields, target, projections.size());
+      projections.add(projection);
+      BoundOperator operator = rows.operator();
+      if (operator == null) {
+        scans.add(projection);
+        textShareCount += fields.stream().anyMatch(field -> field.type().isVarchar()) ? 1 : 0;
+      } else {
+        checkArgument(
+            target == null || target.stage() > operator.stage(),
+            "%s is not of an earlier stage than its target",
+            flow.source());
+        operator.flows().add(projection);
+        textShareCount += countComputedTexts(flow.columns(), fields);
+      }
+    }
+    return projections.getFirst();
+  }
+
+  private static int countComputedTexts(List<Scalar> values, List<Field> fields) {
+    int count = 0;
+    for (int i = 0; i < values.size(); i++) {
+      Expression node = values.get(i).expression();
+      boolean isFirstCopy = node instanceof Expression.Slot && values.indexOf(values.get(i)) == i;
+      count += fields.get(i).type().isVarchar() && !isFirstCopy ? 1 : 0;
+    }
+    return count;
+  }
+
+  private Projection bindFlow(
+      Rows rows,
+      ViewPlan.Flow flow,
+      List<Field> fields,
+      @Nullable Arrangement target,
+      int flowIndex) {
+    ExpressionCompiler compiler = new ExpressionCompiler(rows.scope(), zones, ddlVersion);
+    Evaluator filter = compiler.compileCondition(flow.filter().expression()).evaluator();
+    List<TypedExpression> values = flow.columns().stream().map(v -> compile(v, compiler)).toList();
+    for (int i = 0; i < values.size(); i++) {
+      ColumnType type = values.get(i).type();
+      checkArgument(
+          values.get(i).isNullLiteral()
+              || (type.scale() == fields.get(i).type().scale()
+                  && type.isVarchar() == fields.get(i).type().isVarchar()),
+          "a value of type %s does not fit %s",
+          type,
+          fields.get(i));
+    }
+    List<Evaluator> addends = new ArrayList<>();
+    flow.addends().forEach(addend -> addends.add(compile(addend, compiler).evaluator()));
+    if (target == null || target.isGrouped()) {
+      addends.add(TypedExpression.NULL.evaluator());
+    }
+    zoneNames.addAll(compiler.getZoneUsage().names());
+    hasZoneColumn |= compiler.getZoneUsage().hasColumn();
+    return new Projection(
+        rows.table(),
+        compiler.listReadColumns(),
+        filter,
+        toColumns(fields),
+        values,
+        addends,
+        target == null ? null : new Projection.Target(target, flowIndex));
+  }
+
+  private static TypedExpression compile(Scalar value, ExpressionCompiler compiler) {
+    return value.expression() instanceof Expression.NullLiteral
+        ? TypedExpression.NULL
+        : compiler.compileValue(value.expression());
   }
 
   private Rows bindSource(ViewPlan.Source source) {
@@ -70,67 +189,88 @@ final class PlanBinder {
       case ViewPlan.Scan(int tableId) -> {
         Table table = tables.stream().filter(t -> t.id() == tableId).findFirst().orElseThrow();
         Scope scope = new Scope(List.of(Scope.Input.ofTable(table.name(), table, Set.of())));
-        yield new Rows(table, scope, List.of());
+        yield new Rows(table, scope, null);
       }
-      case ViewPlan.Join join -> {
-        ArrangedRows left = bindInput(join, join.left(), "left");
-        ArrangedRows right = bindInput(join, join.right(), "right");
-        Scope scope = new Scope(List.of(left.columns(), right.columns()));
-        yield new Rows(
-            Table.describeRows(scope), scope, List.of(left.arrangement(), right.arrangement()));
+      case ViewPlan.Read(int id) -> {
+        Input input = getInput(id);
+        checkArgument(input.arrangement().isGrouped(), "%s reads a plain arrangement", source);
+        yield bindOperator(source, List.of(input), input.columns(), TRUE);
       }
+      case ViewPlan.Extreme(int id, boolean _) -> {
+        Input input = getOrderedInput(id);
+        yield bindOperator(source, List.of(input), input.columns(), TRUE);
+      }
+      case ViewPlan.Lag(int id) -> {
+        Input input = getOrderedInput(id);
+        List<Field> columns = new ArrayList<>(input.columns());
+        columns.add(makeNullable(columns.getLast()));
+        yield bindOperator(source, List.of(input), columns, TRUE);
+      }
+      case ViewPlan.Join join -> bindJoin(join);
     };
   }
 
-  private ArrangedRows bindInput(ViewPlan.Join join, ViewPlan.Input input, String qualifier) {
-    Rows rows = bindSource(input.source());
-    ExpressionCompiler compiler = new ExpressionCompiler(rows.scope(), zones, ddlVersion);
-    Evaluator filter = compiler.compileCondition(input.filter().expression()).evaluator();
-    List<TypedExpression> values =
-        input.columns().stream().map(value -> compiler.compileValue(value.expression())).toList();
-    List<Column> columns =
-        IntStream.range(0, values.size())
-            .mapToObj(i -> new Column("c" + i, values.get(i).type(), values.get(i).nullable()))
-            .toList();
-    Arrangement arrangement =
-        new Arrangement(input.arrangementId(), join.computeStage(), join.keyColumnCount(), columns);
-    addProjection(
-        rows,
-        new Projection(
-            rows.table(),
-            compiler.listReadColumns(),
-            filter,
-            columns,
-            values,
-            List.of(),
-            arrangement),
-        input.columns().stream().map(Scalar::expression).toList(),
-        compiler);
-    return new ArrangedRows(
-        arrangement,
-        new Scope.Input(
-            qualifier,
-            columns,
-            values.stream().map(value -> compiler.padding.findType(value.formula())).toList(),
-            values.stream().map(TypedExpression::bucketWidth).toList(),
-            Set.of()));
+  private Rows bindJoin(ViewPlan.Join join) {
+    Input left = getInput(join.leftId());
+    Input right = getInput(join.rightId());
+    checkArgument(
+        join.leftId() != join.rightId()
+            && left.arrangement().stage() == right.arrangement().stage()
+            && left.arrangement().keyColumnCount() == right.arrangement().keyColumnCount(),
+        "%s needs two arrangements of one stage with equal keys",
+        join);
+    List<Field> columns = new ArrayList<>();
+    left.columns().forEach(c -> columns.add(join.type() == JoinType.FULL ? makeNullable(c) : c));
+    right.columns().forEach(c -> columns.add(join.type() == JoinType.INNER ? c : makeNullable(c)));
+    return bindOperator(join, List.of(left, right), columns, join.condition());
   }
 
-  /** {@code nodes} are the expressions of the projection's columns. */
-  private void addProjection(
-      Rows rows, Projection projection, List<Expression> nodes, ExpressionCompiler compiler) {
-    if (rows.inputs().isEmpty()) {
-      scans.add(projection);
-      textShareCount++;
-    } else {
-      joins.add(new Join(rows.inputs().getFirst(), rows.inputs().getLast(), projection));
-      for (int i = 0; i < nodes.size(); i++) {
-        boolean isFirstCopy =
-            nodes.get(i) instanceof Expression.Slot && nodes.indexOf(nodes.get(i)) == i;
-        textShareCount += projection.columns().get(i).type().isVarchar() && !isFirstCopy ? 1 : 0;
-      }
-    }
-    zoneNames.addAll(compiler.getZoneUsage().names());
-    hasZoneColumn |= compiler.getZoneUsage().hasColumn();
+  private Rows bindOperator(
+      ViewPlan.Source source, List<Input> inputs, List<Field> fields, Scalar condition) {
+    List<Column> columns =
+        IntStream.range(0, fields.size())
+            .mapToObj(i -> new Column("c" + i, fields.get(i).type(), fields.get(i).nullable()))
+            .toList();
+    Scope scope =
+        new Scope(
+            List.of(
+                new Scope.Input(
+                    "input",
+                    columns,
+                    Lists.transform(fields, Field::textType),
+                    Lists.transform(fields, Field::bucketWidth),
+                    Set.of())));
+    Rows rows = new Rows(Table.describeRows(scope), scope, null);
+    ViewPlan.Flow filter = new ViewPlan.Flow(source, condition, List.of(), List.of());
+    return new Rows(
+        rows.table(),
+        scope,
+        new BoundOperator(
+            source,
+            inputs.stream().map(Input::arrangement).toList(),
+            rows.table(),
+            bindFlow(rows, filter, List.of(), null, 0),
+            new ArrayList<>()));
+  }
+
+  private Input getInput(int id) {
+    return requireNonNull(inputsById.get(id), "an arrangement follows its reader");
+  }
+
+  private Input getOrderedInput(int id) {
+    Arrangement arrangement = getInput(id).arrangement();
+    checkArgument(
+        !arrangement.isGrouped() && arrangement.fields().size() == arrangement.keyColumnCount() + 1,
+        "arrangement id=%s must be plain, with one field outside its key",
+        id);
+    return getInput(id);
+  }
+
+  private static Field makeNullable(Field field) {
+    return new Field(field.name(), field.type(), true, field.textType(), field.bucketWidth());
+  }
+
+  private static List<Column> toColumns(List<Field> fields) {
+    return fields.stream().map(f -> new Column(f.name(), f.type(), f.nullable())).toList();
   }
 }

@@ -10,13 +10,16 @@ import org.jspecify.annotations.Nullable;
  * reached: a group of the view, or a row of an {@link Arrangement}. Immutable and thread-safe.
  */
 public final class Projection {
+  /** An arrangement, and the index of a projection among its flows. */
+  record Target(Arrangement arrangement, int flowIndex) {}
+
   private final Table input;
   private final Set<Integer> readColumnIndexes;
   private final Evaluator filter;
   private final List<Column> columns;
   private final Evaluator[] columnEvaluators;
   private final Evaluator[] accumulatorEvaluators;
-  private final @Nullable Arrangement target;
+  private final @Nullable Target target;
 
   /** {@code accumulators} omits accumulator 0, the row count. */
   Projection(
@@ -26,7 +29,7 @@ public final class Projection {
       List<Column> columns,
       List<TypedExpression> values,
       List<Evaluator> accumulators,
-      @Nullable Arrangement target) {
+      @Nullable Target target) {
     this.input = input;
     this.readColumnIndexes = readColumnIndexes;
     this.filter = filter;
@@ -48,7 +51,11 @@ public final class Projection {
 
   /** Returns the arrangement that receives the rows, or null if the view's shards do. */
   public @Nullable Arrangement findTarget() {
-    return target;
+    return target == null ? null : target.arrangement();
+  }
+
+  int flowIndex() {
+    return target == null ? 0 : target.flowIndex();
   }
 
   boolean readsColumn(int columnIndex) {

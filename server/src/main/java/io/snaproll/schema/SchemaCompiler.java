@@ -5,7 +5,6 @@ import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
-import io.snaproll.schema.plan.ViewPlan;
 import io.snaproll.schema.syntax.Lexer;
 import io.snaproll.schema.syntax.StatementText;
 import io.snaproll.schema.syntax.SyntaxException;
@@ -149,13 +148,15 @@ final class SchemaCompiler {
             "a plan has version=%d, above this release's %d; use a newer release"
                 .formatted(plan.version(), ViewPlan.CURRENT_VERSION));
       }
-      stageCount = Math.max(stageCount, plan.source().computeStage());
-      nextId = plan.source().streamArrangementIds().map(id -> id + 1).reduce(nextId, Math::max);
+      for (ViewPlan.Arrangement arrangement : plan.arrangements()) {
+        stageCount = Math.max(stageCount, arrangement.stage());
+        nextId = Math.max(nextId, arrangement.id() + 1);
+      }
     }
     Set<Integer> arrangementIds =
         views.stream()
             .flatMap(view -> Stream.ofNullable(view.findPlan()))
-            .flatMap(plan -> plan.source().streamArrangementIds())
+            .flatMap(plan -> plan.arrangements().stream().map(ViewPlan.Arrangement::id))
             .collect(Collectors.toUnmodifiableSet());
     return new Schema.Dataflow(arrangementIds, nextId, stageCount);
   }
@@ -310,7 +311,7 @@ final class SchemaCompiler {
 
   private void grantView(DeclaredView view) {
     ViewPlan plan = view.findPlan();
-    if (plan != null && plan.isolatingDimensions().isEmpty()) {
+    if (plan != null && plan.output().isolatingDimensions().isEmpty()) {
       throw new SchemaException(
           ("view %s cannot be granted to sellers, because a row of one of its tables can reach the"
                   + " groups of several. Join each table on the sellers' dimension, or on the"

@@ -1,7 +1,6 @@
 package io.snaproll.schema;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.snaproll.schema.plan.ViewPlan;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,6 @@
 package io.snaproll.schema;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.Arrays;
 
 /**
@@ -7,6 +8,7 @@ import java.util.Arrays;
  *
  * @param length the n of a CHAR(n) column, and otherwise 0
  */
+@JsonIgnoreProperties("char")
 public record TextType(Kind kind, int length) {
   static final TextType LITERAL = new TextType(Kind.LITERAL, 0);
   static final TextType CHAR = new TextType(Kind.CHAR, 0);

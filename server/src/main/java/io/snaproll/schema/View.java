@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 /**
  * A materialized view: a filter, a grouping and sums over one table or a join of several. The key
  * buckets apply its {@link #scans} to the rows of tables, and the operator buckets its {@link
- * #joins}. Immutable and thread-safe.
+ * #operators}. Immutable and thread-safe.
  */
 public final class View {
   /**
@@ -31,7 +31,7 @@ public final class View {
       Supplier<ViewFormula> formula,
       ZoneUsage zoneUsage,
       List<Projection> scans,
-      List<Join> joins,
+      List<BoundOperator> operators,
       Aggregation aggregation,
       List<String> isolatingDimensions,
       int textShareCount) {}
@@ -107,7 +107,7 @@ public final class View {
     return query.zoneUsage();
   }
 
-  /** Returns one projection for each table of FROM. */
+  /** Returns the flows that read a table. */
   public List<Projection> scans() {
     return query.scans();
   }
@@ -116,8 +116,9 @@ public final class View {
     return query.scans().stream().filter(scan -> scan.input().id() == tableId).toList();
   }
 
-  public List<Join> joins() {
-    return query.joins();
+  /** Returns the plan's operators, each after those that fill its inputs. */
+  public List<BoundOperator> operators() {
+    return query.operators();
   }
 
   /** Returns the distinct tables that the view reads, as they were when it was created. */
@@ -217,7 +218,7 @@ public final class View {
     return query.formula().get();
   }
 
-  /** Returns the projection that gives the groups, from a table's rows or the last join's. */
+  /** Returns the first flow into the shards. A view without a plan has no other. */
   public Projection output() {
     return output;
   }

@@ -3,7 +3,6 @@ package io.snaproll.schema;
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import io.snaproll.schema.ViewStatement.Output;
-import io.snaproll.schema.plan.ViewPlan;
 import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Name;
 import io.snaproll.schema.syntax.Expression.NumberLiteral;
@@ -77,6 +76,7 @@ final class ViewCompiler {
     return JoinPlanner.planView(
         statement,
         outputs.outputNames,
+        aggregation.measures(),
         shardDimensionIndex,
         unitDimensionIndex,
         compiler,

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import io.snaproll.schema.plan.ViewPlan;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

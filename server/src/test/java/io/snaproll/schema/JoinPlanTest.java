@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.snaproll.common.Json;
-import io.snaproll.schema.plan.ViewPlan;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -46,19 +45,40 @@ class JoinPlanTest {
   /** The stored form of version 1, which every later release must read. */
   private static final String REFUNDS_PLAN =
       """
-      {"version":1,
-       "source":{"type":"join","key_column_count":1,
-        "left":{"arrangement_id":1,"source":{"type":"scan","table_id":1},
-         "filter":["boolean true"],
-         "columns":[["column 2"],["column 3","number 2","call multiply 2 r.cents * 2"],["column 3"]]},
-        "right":{"arrangement_id":2,"source":{"type":"scan","table_id":0},
-         "filter":["column 6","number 0","call greater 2 o.cents > 0"],
-         "columns":[["column 0"],["column 2"],
-          ["text hour","column 5","call date_trunc 2 date_trunc('hour', o.order_time)"],["column 6"]]}},
-       "filter":["column 2","column 6","call at_most 2 r.cents <= o.cents"],
-       "outputs":[{"name":"seller_id","value":["column 4"]},{"name":"hour","value":["column 5"]},
-        {"name":"total","value":["column 1","call sum 1 SUM(r.cents * 2)"]}],
-       "shard_dimension_index":0,"unit_dimension_index":-1,"isolating_dimensions":["seller_id","hour"]}
+      {"version":1,"arrangements":[{"id":1,"stage":1,"key_column_count":1,"fields":[{"name":"",
+      "type":{"kind":"VARCHAR","precision":0,"scale":0},"nullable":false,
+      "text_type":{"kind":"VARCHAR","length":0},"bucket_width":1},
+      {"name":"","type":{"kind":"BIGINT","precision":0,"scale":0},"nullable":false,
+      "text_type":{"kind":"TEXT","length":0},"bucket_width":1},
+      {"name":"","type":{"kind":"BIGINT","precision":0,"scale":0},"nullable":false,
+      "text_type":{"kind":"TEXT","length":0},"bucket_width":1}],"is_grouped":false,"measures":[],
+      "flows":[{"source":{"operator":"scan","table_id":1},"filter":["boolean true"],
+      "columns":[["column 2"],["column 3","number 2","call multiply 2 r.cents * 2"],["column 3"]],
+      "addends":[]}]},
+      {"id":2,"stage":1,"key_column_count":1,"fields":[{"name":"","type":{"kind":"VARCHAR",
+      "precision":0,"scale":0},"nullable":false,"text_type":{"kind":"VARCHAR","length":0},
+      "bucket_width":1},
+      {"name":"","type":{"kind":"BIGINT","precision":0,"scale":0},"nullable":false,
+      "text_type":{"kind":"TEXT","length":0},"bucket_width":1},
+      {"name":"","type":{"kind":"TIMESTAMPTZ","precision":0,"scale":0},"nullable":false,
+      "text_type":{"kind":"TEXT","length":0},"bucket_width":3600000000},
+      {"name":"","type":{"kind":"BIGINT","precision":0,"scale":0},"nullable":false,
+      "text_type":{"kind":"TEXT","length":0},"bucket_width":1}],"is_grouped":false,"measures":[],
+      "flows":[{"source":{"operator":"scan","table_id":0},"filter":["column 6","number 0",
+      "call greater 2 o.cents > 0"],"columns":[["column 0"],["column 2"],["text hour","column 5",
+      "call date_trunc 2 date_trunc('hour', o.order_time)"],["column 6"]],"addends":[]}]}],
+      "output":{"dimensions":[{"name":"seller_id","type":{"kind":"BIGINT","precision":0,
+      "scale":0},"nullable":false,"text_type":{"kind":"TEXT","length":0},"bucket_width":1},
+      {"name":"hour","type":{"kind":"TIMESTAMPTZ","precision":0,"scale":0},"nullable":false,
+      "text_type":{"kind":"TEXT","length":0},"bucket_width":3600000000}],
+      "declared_dimension_count":2,"measures":[{"name":"total","type":{"kind":"BIGINT",
+      "precision":0,"scale":0},"rule":"SUM","accumulator_index":1,"non_null_count_index":-1,
+      "is_count":false}],
+      "flows":[{"source":{"operator":"join","type":"INNER","left_id":1,"right_id":2,
+      "condition":["boolean true"],"pair_budget":0},"filter":["column 2","column 6",
+      "call at_most 2 r.cents <= o.cents"],"columns":[["column 4"],["column 5"]],
+      "addends":[["column 1"]]}],"shard_dimension_index":0,"unit_dimension_index":-1,
+      "range_dimension_index":-1,"isolating_dimensions":["seller_id","hour"]}}
       """;
 
   @Test

@@ -200,7 +200,7 @@ final class ReadClients {
       String expected =
           EventModel.recompute(
               history.listEvents(snapshotId), EventModel.ViewModel.of(view), question);
-      if (!view.joins().isEmpty() && !expected.equals("[]")) {
+      if (!view.operators().isEmpty() && !expected.equals("[]")) {
         countJoinPaths(view, readyId > 0, history.wasRebuilt(snapshotId));
       }
       scheduler.check(
@@ -225,7 +225,7 @@ final class ReadClients {
     if (wasBackfilled) {
       scheduler.count(Coverage.ANSWER_FROM_BACKFILLED_JOIN);
     }
-    if (view.joins().size() == 3) {
+    if (view.operators().size() == 3) {
       scheduler.count(Coverage.ANSWER_FROM_THREE_JOINS);
     }
     if (wasRebuilt) {

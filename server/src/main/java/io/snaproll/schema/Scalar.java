@@ -1,4 +1,4 @@
-package io.snaproll.schema.plan;
+package io.snaproll.schema;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;

@@ -1,0 +1,22 @@
+package io.snaproll.schema;
+
+import java.util.List;
+
+/**
+ * A compiled source of a plan, other than a scan, with the flows of one view that read it.
+ * Immutable and thread-safe.
+ *
+ * @param inputs the left and the right side of a join, or else one arrangement
+ * @param rows the shape of the rows that {@code condition} and {@code flows} read
+ * @param condition has the rest of a join's ON as its filter; otherwise it accepts every row
+ */
+public record BoundOperator(
+    ViewPlan.Source source,
+    List<Arrangement> inputs,
+    Table rows,
+    Projection condition,
+    List<Projection> flows) {
+  public int stage() {
+    return inputs.getFirst().stage();
+  }
+}
