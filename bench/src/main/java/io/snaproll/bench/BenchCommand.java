@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
@@ -122,6 +123,14 @@ final class BenchCommand implements Callable<Integer> {
   private @Nullable Integer connectionCount;
 
   @Option(
+      names = "--events-only",
+      paramLabel = "MODE",
+      description =
+          "Sends no tiles, and passes a step whose visible p99 is at most 1 s: hold keeps"
+              + " --event-rate, and search finds the highest rate from there.")
+  private @Nullable EventsOnlyMode eventsOnlyMode;
+
+  @Option(
       names = "--ingest",
       paramLabel = "EVENTS",
       split = ",",
@@ -163,6 +172,25 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--skip-verify", description = "Does not run verify at the end.")
   private boolean skipsVerify;
 
+  @Option(
+      names = "--profile",
+      description =
+          "Reports the servers' time by core and thread group, and the size of their state.")
+  private boolean printsProfile;
+
+  private Profiler profiler = new Profiler(Map::of);
+
+  /** The values of {@code --events-only}. */
+  enum EventsOnlyMode {
+    HOLD,
+    SEARCH;
+
+    @Override
+    public String toString() {
+      return Main.formatLabel(this);
+    }
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     validateOptions();
@@ -190,14 +218,22 @@ final class BenchCommand implements Callable<Integer> {
       if (amendsUniformly) {
         dataset.generator().amendUniformly();
       }
+      if (printsProfile) {
+        profiler = new Profiler(server::listProcesses);
+      }
       if (!ingestRequestSizes.isEmpty()) {
         summary.add(measureIngest(server, workload, out));
       }
-      if (ingestRequestSizes.isEmpty() || queryRate != null) {
+      if (eventsOnlyMode != null) {
+        summary.add(measureFreshRate(server, workload, out));
+      } else if (ingestRequestSizes.isEmpty() || queryRate != null) {
         summary.add(measureTiles(server, workload, proxy, random, out));
       }
       out.println();
       server.checkFinalState(workload, out);
+      if (printsProfile) {
+        server.printStateSize(workload, out);
+      }
     } catch (RunFailedException e) {
       // A failure that came first, such as a node's exit, is the cause of this one.
       monitor.throwIfFailed();
@@ -302,6 +338,17 @@ final class BenchCommand implements Callable<Integer> {
         "--drills=lake-full fills the file system of --lake=%s, which must be a tmpfs of at most %d GiB"
             .formatted(lake, LakeFaults.MAX_TMPFS_GIB));
     requireOption(
+        eventsOnlyMode == null
+            || (eventOptions.eventRate > 0
+                && queryRate == null
+                && drills.isEmpty()
+                && serverKind != Server.Kind.NETTY),
+        "--events-only needs an --event-rate above 0, and excludes --query-rate, --drills and"
+            + " --server=netty");
+    requireOption(
+        !printsProfile || (isSnaproll && nodeUrls.isEmpty()),
+        "--profile needs --server=snaproll, and no --url");
+    requireOption(
         ingestUrls.isEmpty() || !nodeUrls.isEmpty(), "--ingest-url=" + ingestUrls + " needs --url");
   }
 
@@ -374,11 +421,33 @@ final class BenchCommand implements Callable<Integer> {
     return summary.toString();
   }
 
+  /** Returns the last line of the output. */
+  private String measureFreshRate(Server server, Workload workload, PrintWriter out)
+      throws InterruptedException {
+    int eventRate = eventOptions.eventRate;
+    var runner = new EventStepRunner(workload, server, eventOptions.requestRate, profiler, out);
+    server.warmUp(
+        workload,
+        warmUpDuration,
+        () -> runner.runStep("warm-up", eventRate, warmUpDuration, Mode.HOLD));
+    int score;
+    if (eventsOnlyMode == EventsOnlyMode.HOLD) {
+      score = runner.runStep("fixed rate", eventRate, stepDuration, Mode.HOLD) ? eventRate : 0;
+    } else {
+      score =
+          RateSearch.findHighestPassingRate(
+              eventRate,
+              (stepNumber, rate) ->
+                  runner.runStep("step " + stepNumber, rate, stepDuration, Mode.STOP_ON_FAILURE));
+    }
+    return "highest passing rate: " + score + " events/s";
+  }
+
   private long runIngest(
       Server server, Workload workload, int size, Duration duration, PrintWriter out)
       throws InterruptedException {
     int writers = requireNonNullElse(writerCount, server.getDefaultWriterCount(size));
-    return IngestRunner.measureRate(server, workload, size, writers, duration, out);
+    return IngestRunner.measureRate(server, workload, size, writers, duration, profiler, out);
   }
 
   /** Returns the last line of the output. */
@@ -418,7 +487,7 @@ final class BenchCommand implements Callable<Integer> {
       if (eventRate > 0) {
         workload.events.start(eventRate, requestRate);
       }
-      StepRunner runner = new StepRunner(workload, queryLoad, eventRate, server, out);
+      StepRunner runner = new StepRunner(workload, queryLoad, eventRate, server, profiler, out);
       int warmUpRate = queryRate == null ? startRate : queryRate;
       out.printf("%nwarm-up at %,d queries/s%n", warmUpRate);
       server.warmUp(
@@ -431,6 +500,12 @@ final class BenchCommand implements Callable<Integer> {
         var drillSettings = new DrillRunner.Settings(warmUpRate, overloadRate, stepDuration);
         return new DrillRunner(drillSettings, workload, queryLoad, (SnaprollServer) server, proxy)
             .runDrills(drills, out);
+      }
+      if (printsProfile && eventRate > 0) {
+        workload.events.stop();
+        new EventStepRunner(workload, server, requestRate, profiler, out)
+            .runStep("without tiles", eventRate, stepDuration, Mode.HOLD);
+        workload.events.start(eventRate, requestRate);
       }
       int score = measureScore(runner, out);
       if (!bulkOperations.isEmpty()) {
@@ -457,16 +532,11 @@ final class BenchCommand implements Callable<Integer> {
   private int measureScore(StepRunner runner, PrintWriter out) throws InterruptedException {
     if (queryRate != null) {
       out.printf("%nholding %,d queries/s%n", queryRate);
-      StepResult result = runner.runStep(queryRate, stepDuration, Mode.HOLD);
-      out.printf("%n%s%n", result.formatReport("fixed rate"));
-      return result.hasPassed() ? result.queryRate() : 0;
+      return runner.reportStep("fixed rate", queryRate, stepDuration, Mode.HOLD) ? queryRate : 0;
     }
     return RateSearch.findHighestPassingRate(
         startRate,
-        (stepNumber, rate) -> {
-          StepResult result = runner.runStep(rate, stepDuration, Mode.STOP_ON_FAILURE);
-          out.printf("%n%s%n", result.formatReport("step " + stepNumber));
-          return result.hasPassed();
-        });
+        (stepNumber, rate) ->
+            runner.reportStep("step " + stepNumber, rate, stepDuration, Mode.STOP_ON_FAILURE));
   }
 }

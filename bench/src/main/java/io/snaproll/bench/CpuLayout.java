@@ -17,7 +17,7 @@ record CpuLayout(List<String> nodeCores, String generatorCores) {
   static final int MIN_GENERATOR_CORES = 2;
 
   private static final Path PROCESS_STATUS = Path.of("/proc/self/status");
-  private static final String ALLOWED_CORES_FIELD = "Cpus_allowed_list:";
+  static final String ALLOWED_CORES_FIELD = "Cpus_allowed_list:";
 
   /** Divides the cores that this process may use. Empty if they are too few, or without Linux. */
   static Optional<CpuLayout> plan(int nodeCount, int coresPerNode) throws IOException {
@@ -35,14 +35,7 @@ record CpuLayout(List<String> nodeCores, String generatorCores) {
 
   /** Divides a list such as {@code 0-7,16}. */
   static Optional<CpuLayout> divide(String allowedCores, int nodeCount, int coresPerNode) {
-    int[] cores =
-        Arrays.stream(allowedCores.split(","))
-            .map(range -> range.split("-"))
-            .flatMapToInt(
-                ends ->
-                    IntStream.rangeClosed(
-                        Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1])))
-            .toArray();
+    int[] cores = parseCores(allowedCores);
     int nodeCoreCount = nodeCount * coresPerNode;
     if (cores.length < nodeCoreCount + MIN_GENERATOR_CORES) {
       return Optional.empty();
@@ -52,6 +45,16 @@ record CpuLayout(List<String> nodeCores, String generatorCores) {
             .mapToObj(index -> formatCores(cores, index * coresPerNode, (index + 1) * coresPerNode))
             .toList();
     return Optional.of(new CpuLayout(nodeCores, formatCores(cores, nodeCoreCount, cores.length)));
+  }
+
+  static int[] parseCores(String allowedCores) {
+    return Arrays.stream(allowedCores.split(","))
+        .map(range -> range.split("-"))
+        .flatMapToInt(
+            ends ->
+                IntStream.rangeClosed(
+                    Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1])))
+        .toArray();
   }
 
   private static String formatCores(int[] cores, int start, int end) {

@@ -5,6 +5,9 @@ import java.util.Set;
 
 /** What the event stream did in one interval. Not thread-safe. */
 final class EventStats {
+  /** Leaves room for acknowledgements that fall just outside the interval. */
+  private static final double MIN_EVENT_RATE_SHARE = 0.97;
+
   final Latencies acknowledgement = new Latencies();
   final Latencies visibility = new Latencies();
   final Set<Long> snapshotIds = new HashSet<>();
@@ -19,6 +22,20 @@ final class EventStats {
 
   /** Requests that were due but not sent, because too many earlier ones were unfinished. */
   long skippedRequestCount;
+
+  boolean hasSustainedRate(int eventRate, double seconds) {
+    return skippedRequestCount == 0
+        && acknowledgedEventCount >= MIN_EVENT_RATE_SHARE * eventRate * seconds;
+  }
+
+  String formatLine(double seconds) {
+    return "  events  %,.0f/s acknowledged, %.1f commits/s, %,d retries, %,d requests skipped"
+        .formatted(
+            acknowledgedEventCount / seconds,
+            snapshotIds.size() / seconds,
+            retryCount,
+            skippedRequestCount);
+  }
 
   void add(EventStats other) {
     acknowledgement.add(other.acknowledgement);

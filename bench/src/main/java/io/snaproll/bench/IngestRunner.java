@@ -17,12 +17,15 @@ final class IngestRunner {
       int eventsPerRequest,
       int writerCount,
       Duration duration,
+      Profiler profiler,
       PrintWriter out)
       throws InterruptedException {
     workload.checker.catchUp();
     workload.events.takeStats();
     CpuUsage initialUsage = CpuUsage.readUsage(server);
+    profiler.startInterval();
     workload.events.runClosedLoop(eventsPerRequest, writerCount, duration);
+    profiler.endInterval();
     CpuUsage usage = CpuUsage.readUsage(server).subtractUsage(initialUsage);
     EventStats events = workload.events.takeStats();
     double seconds = usage.elapsedNanos() / 1e9;
@@ -44,6 +47,7 @@ final class IngestRunner {
         usage.formatCores(events.acknowledgedEventCount, "event"),
         events.acknowledgement.formatPercentile(50),
         events.acknowledgement.formatPercentile(99));
+    profiler.printReport(events.acknowledgedEventCount, 0, out);
     return eventRate;
   }
 }

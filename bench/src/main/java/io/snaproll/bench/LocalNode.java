@@ -10,7 +10,7 @@ final class LocalNode {
   final String nodeId;
   final int index;
 
-  private final Path dataDirectory;
+  final Path dataDirectory;
   private final ProcessBuilder command;
   private final ProcessGroup processes;
   private ProcessHandle process;

@@ -22,8 +22,6 @@ record PostgresProcess(ProcessHandle process, URI url) {
   /** PostgreSQL refuses to run as root. */
   private static final String UNPRIVILEGED_ACCOUNT = "nobody";
 
-  private static final long NANOS_PER_CLOCK_TICK = 10_000_000;
-
   /** Returns whether the first {@code initdb} on the {@code PATH} is of version 18. */
   static boolean isInstalled() {
     try {
@@ -92,7 +90,7 @@ record PostgresProcess(ProcessHandle process, URI url) {
     return Stream.concat(Stream.of(process), process.children())
             .mapToLong(PostgresProcess::readClockTicks)
             .sum()
-        * NANOS_PER_CLOCK_TICK;
+        * ProcessTimes.NANOS_PER_TICK;
   }
 
   /** Adds utime, stime, cutime and cstime, the 14th to 17th fields of {@code /proc/PID/stat}. */

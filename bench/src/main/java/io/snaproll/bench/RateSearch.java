@@ -13,7 +13,7 @@ final class RateSearch {
 
   /** Runs one step and returns whether it passed. */
   interface Step {
-    boolean run(int stepNumber, int queryRate) throws InterruptedException;
+    boolean run(int stepNumber, int rate) throws InterruptedException;
   }
 
   private RateSearch() {}

@@ -49,6 +49,14 @@ interface Server extends AutoCloseable {
   /** The CPU time so far of each local server, by name, in a stable order. */
   Map<String, Long> readCpuNanos();
 
+  /** The processes that {@code --profile} reports, by name, in a stable order. */
+  default Map<String, ProcessHandle> listProcesses() {
+    return Map.of();
+  }
+
+  /** Prints the size of the state that maintains the views. The events have stopped. */
+  default void printStateSize(Workload workload, PrintWriter out) throws InterruptedException {}
+
   /** Stops the events and compares the server's whole state with the model. */
   void checkFinalState(Workload workload, PrintWriter out) throws IOException, InterruptedException;
 

@@ -92,6 +92,24 @@ final class SnaprollServer implements Server {
   }
 
   @Override
+  public Map<String, ProcessHandle> listProcesses() {
+    Map<String, ProcessHandle> handles = new LinkedHashMap<>();
+    cluster.localNodes().forEach(node -> handles.put(node.nodeId, node.getProcess()));
+    return handles;
+  }
+
+  @Override
+  public void printStateSize(Workload workload, PrintWriter out) {
+    IndexSizes sizes =
+        IndexSizes.measureSizes(
+            cluster.localNodes().stream().map(node -> node.dataDirectory).toList());
+    out.printf(
+        "state on disk, for one replica: key index %s, operators %s%n",
+        workload.formatBytesPerEvent(sizes.keyIndexBytes()),
+        workload.formatBytesPerEvent(sizes.operatorBytes()));
+  }
+
+  @Override
   public void checkFinalState(Workload workload, PrintWriter out)
       throws IOException, InterruptedException {
     if (pins != null) {

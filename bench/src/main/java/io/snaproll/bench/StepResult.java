@@ -19,9 +19,6 @@ record StepResult(
 
   private static final double MAX_UNANSWERED_SHARE = 0.001;
 
-  /** Leaves room for acknowledgements that fall just outside the step. */
-  private static final double MIN_EVENT_RATE_SHARE = 0.97;
-
   /** Empty if the step passed. */
   List<String> listFailureReasons() {
     List<String> reasons = new ArrayList<>();
@@ -35,8 +32,7 @@ record StepResult(
     if (unansweredCount > MAX_UNANSWERED_SHARE * (unansweredCount + queries.answeredCount)) {
       reasons.add("more than 0.1% of tiles refused or failed");
     }
-    if (events.skippedRequestCount > 0
-        || events.acknowledgedEventCount < MIN_EVENT_RATE_SHARE * eventRate * seconds) {
+    if (!events.hasSustainedRate(eventRate, seconds)) {
       reasons.add("event rate not sustained");
     }
     if (staleSampleCount > 0) {
@@ -50,8 +46,7 @@ record StepResult(
   }
 
   String formatReport(String title) {
-    String verdict =
-        hasPassed() ? "pass" : "FAIL (" + String.join("; ", listFailureReasons()) + ")";
+    String verdict = formatVerdict(listFailureReasons());
     List<String> lines = new ArrayList<>();
     lines.add("%s: %,d queries/s for %.0f s: %s".formatted(title, queryRate, seconds, verdict));
     lines.add(
@@ -61,13 +56,7 @@ record StepResult(
                 queries.refusedCount,
                 queries.failedCount,
                 queries.answerByteCount / Math.max(1, queries.answeredCount)));
-    lines.add(
-        "  events  %,.0f/s acknowledged, %.1f commits/s, %,d retries, %,d requests skipped"
-            .formatted(
-                events.acknowledgedEventCount / seconds,
-                events.snapshotIds.size() / seconds,
-                events.retryCount,
-                events.skippedRequestCount));
+    lines.add(events.formatLine(seconds));
     lines.add("  cores   " + cpuUsage.formatCores(queries.answeredCount, "tile"));
     lines.add(
         "  %-20s %8s %8s %8s %8s".formatted("latency in ms", "p50", "p99", "p99.9", "checked"));
@@ -84,7 +73,11 @@ record StepResult(
     return String.join(System.lineSeparator(), lines);
   }
 
-  private static String formatRow(String label, Latencies latencies) {
+  static String formatVerdict(List<String> failureReasons) {
+    return failureReasons.isEmpty() ? "pass" : "FAIL (" + String.join("; ", failureReasons) + ")";
+  }
+
+  static String formatRow(String label, Latencies latencies) {
     return "  %-20s %s".formatted(label, latencies.formatPercentiles());
   }
 }

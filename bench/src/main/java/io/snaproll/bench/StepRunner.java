@@ -29,15 +29,32 @@ final class StepRunner {
   private final QueryLoad queryLoad;
   private final int eventRate;
   private final Server server;
+  private final Profiler profiler;
   private final PrintWriter out;
 
   StepRunner(
-      Workload workload, QueryLoad queryLoad, int eventRate, Server server, PrintWriter out) {
+      Workload workload,
+      QueryLoad queryLoad,
+      int eventRate,
+      Server server,
+      Profiler profiler,
+      PrintWriter out) {
     this.workload = workload;
     this.queryLoad = queryLoad;
     this.eventRate = eventRate;
     this.server = server;
+    this.profiler = profiler;
     this.out = out;
+  }
+
+  /** Prints a report, and returns whether the step passed. */
+  boolean reportStep(String title, int queryRate, Duration duration, Mode mode)
+      throws InterruptedException {
+    StepResult result = runStep(queryRate, duration, mode);
+    out.printf("%n%s%n", result.formatReport(title));
+    profiler.printReport(
+        result.events().acknowledgedEventCount, Math.max(1, result.queries().answeredCount), out);
+    return result.hasPassed();
   }
 
   StepResult runStep(int queryRate, Duration duration, Mode mode) throws InterruptedException {
@@ -49,6 +66,7 @@ final class StepRunner {
     workload.tileTypes.forEach(type -> checkedCounts.put(type, checker.getCheckedCount(type)));
     long initialStaleCount = checker.getStaleSampleCount();
     CpuUsage initialUsage = CpuUsage.readUsage(server);
+    profiler.startInterval();
     workload.events.takeStats();
 
     QueryStats queries = new QueryStats();
@@ -79,6 +97,7 @@ final class StepRunner {
     }
     CpuUsage usage = CpuUsage.readUsage(server).subtractUsage(initialUsage);
 
+    profiler.endInterval();
     queryLoad.awaitIdle();
     queries.add(queryLoad.takeStats());
     checker.catchUp();

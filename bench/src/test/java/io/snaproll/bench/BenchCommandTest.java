@@ -65,6 +65,18 @@ class BenchCommandTest {
   }
 
   @Test
+  void eventsOnlyGivesARateOnlyIfNoEventIsLost() throws IOException {
+    String options = "--events-only hold --event-rate 600 --request-rate 30";
+    try (MockServer server = new MockServer(Defect.NONE)) {
+      assertThat(runBench(server, options).output())
+          .containsPattern("highest passing rate: (600|0) events/s");
+    }
+    try (MockServer server = new MockServer(Defect.LOSES_A_REFUND)) {
+      assertFails(runBench(server, options), "seller_daily_refunds");
+    }
+  }
+
+  @Test
   void refusesAPortThatIsInUse() throws IOException {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       String port = Integer.toString(socket.getLocalPort());
@@ -79,6 +91,7 @@ class BenchCommandTest {
     assertThat(runMain("bench", "--event-rate", "-1").output()).contains("--event-rate=-1");
     assertThat(runMain("bench", "--ingest", "950001").output()).contains("--ingest=[950001]");
     assertThat(runMain("bench", "--bulk", "export").output()).contains("needs --query-rate");
+    assertThat(runMain("bench", "--products", "9").output()).contains("--workload=normalized");
     assertThat(runMain("bench", "--sellers", "9").output()).contains("--sellers=9");
     assertThat(runMain("bench", "--drills", "flood").output()).contains("'flood'", "kill-leader");
     assertThat(runMain("bench", "--drills", "lake-full").output()).contains("--lake", "tmpfs");

@@ -2,6 +2,7 @@ package io.snaproll.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,24 @@ class ScoringTest {
     assertThat(listFailureReasons(10, 1, 1, 1000)).containsExactly("page p99 above 100 ms");
     assertThat(listFailureReasons(0, 2, 7, 1000)).singleElement().asString().contains("0.1%");
     assertThat(listFailureReasons(0, 0, 0, 960)).containsExactly("event rate not sustained");
+  }
+
+  @Test
+  void eventStepPassesExactlyAtTheLimits() {
+    assertThat(listEventFailureReasons(1, 970)).isEmpty();
+    assertThat(listEventFailureReasons(2, 1000)).containsExactly("visible p99 above 1000 ms");
+    assertThat(listEventFailureReasons(0, 969)).containsExactly("event rate not sustained");
+  }
+
+  /** Judges a step of 100 requests that should acknowledge 1,000 events. */
+  private static List<String> listEventFailureReasons(int slowCount, int acknowledgedEventCount) {
+    EventStats events = new EventStats();
+    for (int index = 0; index < 100; index++) {
+      events.visibility.recordNanos(index < slowCount ? 1_010_000_000 : 1_000_000_000);
+    }
+    events.acknowledgedEventCount = acknowledgedEventCount;
+    return new EventStepResult(1000, Duration.ofSeconds(1), events, new CpuUsage(1, 0, Map.of()))
+        .listFailureReasons();
   }
 
   @Test
