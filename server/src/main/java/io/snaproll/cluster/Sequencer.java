@@ -62,6 +62,7 @@ final class Sequencer {
   private final OverwriteMonitor overwriteMonitor;
   private final DailyTags dailyTags;
   private final TransactionPins transactionPins;
+  private final PipelineProgress progress;
   private final Executor logExecutor;
   private final Executor writeExecutor;
   private final Map<Long, Proposal> queuedById = new LinkedHashMap<>();
@@ -105,6 +106,7 @@ final class Sequencer {
             follower::getState,
             peers::listReports,
             peers.getOpenTransactions());
+    progress = new PipelineProgress(lake, follower::getState, peers);
     writeExecutor = environment.createExecutor("log-write", 1);
     transport.register(
         Proposer.Propose.class,
@@ -151,7 +153,8 @@ final class Sequencer {
     long slackMillis = Math.min(config.snapshotRetentionMillis() / 4, 1_000);
     if (!writing
         && (required
-            || next.logTimeMillis() - slackMillis >= state.getNextExpiryLogTime()
+            || next.logTimeMillis() - slackMillis
+                >= state.getNextExpiryLogTime(progress.findNewestReadableSnapshotId())
             || CommitTimes.isCorrection(state.getLatest(), next)
             || dailyTags.isDue(state.getLatest(), next))) {
       append(List.of());
@@ -200,7 +203,13 @@ final class Sequencer {
     LakeState state = follower.getState();
     LogEntry emptyEntry = clock.createEmptyEntry();
     List<Proposal> proposals = new ArrayList<>(requested);
-    for (Command command : transactionPins.listCommands(emptyEntry.logTimeMillis())) {
+    long logTimeMillis = emptyEntry.logTimeMillis();
+    long oldestId =
+        state.findOldestRetainedSnapshotId(logTimeMillis, progress.findNewestReadableSnapshotId());
+    if (state.getExpiryLogTime(oldestId) <= logTimeMillis) {
+      proposals.add(createProposal(new Command.LimitExpiry(oldestId)));
+    }
+    for (Command command : transactionPins.listCommands(oldestId)) {
       proposals.add(createProposal(command));
     }
     long startMillis = environment.monotonicMillis();

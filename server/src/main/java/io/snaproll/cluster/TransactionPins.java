@@ -73,8 +73,8 @@ final class TransactionPins {
                             state.getMembership(), last.received().report().incarnation())));
   }
 
-  /** Returns the commands that the next entry needs if it has {@code logTimeMillis}. */
-  List<Command> listCommands(long logTimeMillis) {
+  /** Returns the commands that the next entry needs if it expires all before {@code endId}. */
+  List<Command> listCommands(long endId) {
     recordReports();
     LakeState state = states.get();
     Map<Long, List<Long>> silentTransactions = new TreeMap<>(state.getSilentTransactions());
@@ -99,7 +99,7 @@ final class TransactionPins {
     silentTransactions.values().removeIf(ids -> ids.stream().allMatch(id -> id < oldestId));
     silentTransactions.values().forEach(neededIds::addAll);
     List<Command> commands = new ArrayList<>();
-    Command pinCommand = findPinCommand(state, neededIds, logTimeMillis);
+    Command pinCommand = findPinCommand(state, neededIds, endId);
     if (pinCommand != null) {
       commands.add(pinCommand);
     }
@@ -110,9 +110,8 @@ final class TransactionPins {
   }
 
   private static @Nullable Command findPinCommand(
-      LakeState state, List<Long> neededIds, long logTimeMillis) {
+      LakeState state, List<Long> neededIds, long endId) {
     long startId = state.getOldestRetainedSnapshotId();
-    long endId = state.findOldestRetainedSnapshotId(logTimeMillis);
     List<Long> snapshotIds =
         neededIds.stream().filter(id -> id >= startId && id < endId).distinct().toList();
     if (snapshotIds.isEmpty()) {

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.RenewPin.class, name = "renew_pin"),
   @JsonSubTypes.Type(value = Command.DeletePin.class, name = "delete_pin"),
   @JsonSubTypes.Type(value = Command.PinBeforeExpiry.class, name = "pin_before_expiry"),
+  @JsonSubTypes.Type(value = Command.LimitExpiry.class, name = "limit_expiry"),
   @JsonSubTypes.Type(value = Command.SetSilentTransactions.class, name = "set_silent_transactions"),
   @JsonSubTypes.Type(value = Command.CreateTag.class, name = "create_tag"),
   @JsonSubTypes.Type(value = Command.CreatePastTag.class, name = "create_past_tag"),
@@ -130,6 +131,12 @@ public sealed interface Command {
    * own entry, so it is never repeated.
    */
   record PinBeforeExpiry(List<Long> snapshotIds, long ttlMillis) implements Command {}
+
+  /**
+   * Keeps its entry from expiring {@code oldestSnapshotId} and the later snapshots, because the
+   * views have not advanced beyond it. The leader adds it to its own entry.
+   */
+  record LimitExpiry(long oldestSnapshotId) implements Command {}
 
   /**
    * Stores the snapshots that the SQL transactions of each silent process may read, for a later

@@ -152,10 +152,13 @@ public final class LakeState {
     return oldestRetainedSnapshotId;
   }
 
-  /** Returns the oldest snapshot that an entry with {@code logTimeMillis} would not expire. */
-  public synchronized long findOldestRetainedSnapshotId(long logTimeMillis) {
+  /**
+   * Returns the oldest snapshot that an entry with {@code logTimeMillis} would not expire, if it
+   * has a {@link Command.LimitExpiry} of {@code limitId}.
+   */
+  public synchronized long findOldestRetainedSnapshotId(long logTimeMillis, long limitId) {
     long snapshotId = oldestRetainedSnapshotId;
-    while (getExpiryLogTime(snapshotId) <= logTimeMillis) {
+    while (snapshotId < limitId && getExpiryLogTime(snapshotId) <= logTimeMillis) {
       snapshotId++;
     }
     return snapshotId;
@@ -276,9 +279,15 @@ public final class LakeState {
     return Math.min(config.snapshotRetentionMillis() / 4, MAX_WRITE_ALLOWANCE_MILLIS);
   }
 
-  /** Returns the earliest log time at which an entry would expire a snapshot or a pin. */
-  public synchronized long getNextExpiryLogTime() {
-    long logTimeMillis = getExpiryLogTime(oldestRetainedSnapshotId);
+  /**
+   * Returns the earliest log time at which an entry would expire a pin, or a snapshot before {@code
+   * limitId}.
+   */
+  public synchronized long getNextExpiryLogTime(long limitId) {
+    long logTimeMillis =
+        oldestRetainedSnapshotId < limitId
+            ? getExpiryLogTime(oldestRetainedSnapshotId)
+            : Long.MAX_VALUE;
     for (Hold pin : holdRules.pins.list()) {
       logTimeMillis = Math.min(logTimeMillis, pin.expiryLogTimeMillis());
     }
@@ -295,7 +304,7 @@ public final class LakeState {
     String historyConflict = entry.findHistoryConflict(latest);
     checkState(historyConflict == null, "%s", historyConflict);
     holdRules.pinBeforeExpiry(entry);
-    expire(entry.logTimeMillis());
+    expire(entry);
     Map<Long, Outcome> outcomes = new LinkedHashMap<>();
     List<CommittedFile> files = new ArrayList<>();
     for (Proposal proposal : entry.proposals()) {
@@ -354,8 +363,15 @@ public final class LakeState {
     commitTimes = updated;
   }
 
-  private void expire(long logTimeMillis) {
-    oldestRetainedSnapshotId = findOldestRetainedSnapshotId(logTimeMillis);
+  private void expire(LogEntry entry) {
+    long logTimeMillis = entry.logTimeMillis();
+    long limitId = Long.MAX_VALUE;
+    for (Proposal proposal : entry.proposals()) {
+      if (proposal.command() instanceof Command.LimitExpiry(long oldestSnapshotId)) {
+        limitId = oldestSnapshotId;
+      }
+    }
+    oldestRetainedSnapshotId = findOldestRetainedSnapshotId(logTimeMillis, limitId);
     holdRules.pins.expire(logTimeMillis);
     erasureParts.expireParts(logTimeMillis);
     idempotencyKeys.expire(logTimeMillis, rules.idempotencyKeyLifetimeMillis());
@@ -396,7 +412,8 @@ public final class LakeState {
         rules = newRules;
         yield new Outcome.Applied();
       }
-      case Command.Barrier _, Command.PinBeforeExpiry _ -> new Outcome.Applied();
+      case Command.Barrier _, Command.PinBeforeExpiry _, Command.LimitExpiry _ ->
+          new Outcome.Applied();
       case Command.SetSilentTransactions update -> {
         silentTransactions = update.snapshotIdsByIncarnation();
         yield new Outcome.Applied();

@@ -223,7 +223,8 @@ class TransactionPinsTest {
   private Outcome applyCommand(Command command) {
     long id = state.getLatest().id() + 1;
     List<Proposal> proposals = new ArrayList<>();
-    for (Command added : pins.listCommands(nowMillis)) {
+    for (Command added :
+        pins.listCommands(state.findOldestRetainedSnapshotId(nowMillis, Long.MAX_VALUE))) {
       proposals.add(new Proposal(++proposalCount, id - 1, added));
     }
     proposals.add(new Proposal(++proposalCount, id - 1, command));

@@ -112,6 +112,34 @@ class VisibilityScenarioTest {
     }
   }
 
+  @ScriptedTest
+  void lastMergedSnapshotDoesNotExpireWhileTheMergeNodeIsDown(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 0, ALL_REPLICAS, 2_000)) {
+      cluster.simulation.addMachine(List.of(Role.INGEST, Role.SERVE));
+      Machine merger = cluster.addNode(Role.MERGE);
+      Machine server = cluster.getNode(0);
+      long snapshotId = cluster.commitRequest(server);
+      var request = createRequest("orders_daily", snapshotId, null);
+      cluster.readAnswer(server, request);
+
+      merger.crash();
+      cluster.scheduler.runFor(20 * SECOND);
+
+      Answer answer = cluster.readAnswer(server, request);
+      assertThat(answer.stalenessMillis()).isGreaterThan(15_000);
+      cluster.readAnswer(server, createRequest("orders_daily", 0, answer.snapshotId()));
+      var history = cluster.simulation.history;
+      assertThat(history.getState().getOldestRetainedSnapshotId()).isEqualTo(answer.snapshotId());
+      // Only the leader's proofs of life, twice a second; the overdue expiry causes no entry.
+      assertThat(history.getLatestSnapshotId()).isLessThan(snapshotId + 50);
+
+      merger.start();
+      cluster.waitUntil(
+          "the snapshot expires",
+          () -> history.getState().getOldestRetainedSnapshotId() > answer.snapshotId());
+    }
+  }
+
   /** An acknowledgement cannot wait without a bound, so a starved node breaks the 10 s. */
   @Test
   @ExpectedFailure("the served snapshot 10 s after the acknowledgement")
