@@ -55,13 +55,26 @@ public final class Peers {
    * The rollup shards that a node answers for, as the words of a BitSet, all at {@code snapshotId}.
    *
    * @param missingDiskBytes the free space that its disk lacks for the shards to grow
+   * @param catchUpSnapshotId how far a node that started without shards has replayed them, whether
+   *     or not it serves them yet; -1 before they are loaded, and once they have been current
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  public record ServeProgress(long[] shardIds, long snapshotId, long missingDiskBytes) {
+  public record ServeProgress(
+      long[] shardIds, long snapshotId, long missingDiskBytes, long catchUpSnapshotId) {
     public static final ServeProgress NONE = new ServeProgress(new long[0], -1);
 
     public ServeProgress(long[] shardIds, long snapshotId) {
-      this(shardIds, snapshotId, 0);
+      this(shardIds, snapshotId, 0, -1);
+    }
+
+    /** Returns whether the node serves shards, and has finished the catch-up of its start. */
+    public boolean hasCaughtUp() {
+      return snapshotId >= 0 && catchUpSnapshotId < 0;
+    }
+
+    /** Returns whether the node serves shards that have not been current yet. */
+    public boolean servesBeforeCatchUp() {
+      return snapshotId >= 0 && catchUpSnapshotId >= 0;
     }
 
     public boolean hasShard(int shardId) {

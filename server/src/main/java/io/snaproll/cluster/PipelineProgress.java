@@ -73,7 +73,17 @@ public final class PipelineProgress {
     return servedId >= 0 ? servedId : findMergedSnapshotId();
   }
 
-  public List<ServeProgress> listServeProgress() {
+  /**
+   * Returns the position of the replay that the shards without a current replica wait for: that of
+   * the most advanced restore, or else of the merge. Returns -1 if neither runs.
+   */
+  public long findCatchUpSnapshotId() {
+    long restoredId =
+        listServeProgress().stream().mapToLong(ServeProgress::catchUpSnapshotId).max().orElse(-1);
+    return restoredId >= 0 ? restoredId : findMergedSnapshotId();
+  }
+
+  private List<ServeProgress> listServeProgress() {
     return listProcesses(Member.Role.SERVE).stream().map(peers::getServeProgress).toList();
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Peers.ServeProgress;
+import io.snaproll.cluster.PipelineProgress;
 import io.snaproll.ingest.AdmissionWindow.Lag;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member;
@@ -18,7 +19,8 @@ import java.util.function.Predicate;
  * Measures the events that are committed but not visible, for an {@link AdmissionWindow}. The
  * slowest replica sets the pace, because a read waits there for a snapshot that its session saw
  * elsewhere. A reader counts only while it is the most advanced replica of a shard: one that lags
- * reports itself unready instead. The ingest executor owns it.
+ * reports itself unready instead. While a shard has no replica that has caught up, a {@link
+ * CatchUpBudget} applies too. The ingest executor owns it.
  */
 final class VisibilityLag {
   /** A replica that is further behind the most advanced one is recovering, and sets no pace. */
@@ -27,13 +29,19 @@ final class VisibilityLag {
   /** Rows times views: about a second of processor time, if the rows fall into few groups. */
   private static final long MIN_EXPENSIVE_EVALUATION_COUNT = 3_000_000;
 
+  /** Half of the staleness at which a restore has caught up. */
+  private static final long MAX_UNTHROTTLED_REPLAY_AGE_MILLIS = 500;
+
   private final Cluster cluster;
+  private final PipelineProgress pipeline;
+  private final CatchUpBudget catchUpBudget = new CatchUpBudget();
   private final AdmissionWindow window;
   private long laggingSnapshotId = -1;
   private long laggingSinceMillis;
 
   VisibilityLag(Cluster cluster) {
     this.cluster = cluster;
+    pipeline = new PipelineProgress(cluster.lake(), cluster::state, cluster.peers());
     window = new AdmissionWindow(cluster.environment().monotonicMillis());
   }
 
@@ -46,8 +54,23 @@ final class VisibilityLag {
     LakeState state = cluster.state();
     Snapshot latest = state.getLatest();
     Lag lag = measureLag(state, latest);
-    return window.computeFreeRowCount(
-        cluster.environment().monotonicMillis(), latest.totalRowCount(), lag);
+    return Math.min(
+        window.computeFreeRowCount(
+            cluster.environment().monotonicMillis(), latest.totalRowCount(), lag),
+        computeCatchUpRowCount(state, latest));
+  }
+
+  private long computeCatchUpRowCount(LakeState state, Snapshot latest) {
+    long replayedId =
+        pipeline.findServedSnapshotId(ServeProgress::hasCaughtUp) >= 0
+            ? -1
+            : Math.min(pipeline.findCatchUpSnapshotId(), latest.id());
+    if (replayedId < 0 || measureAgeMillis(replayedId) <= MAX_UNTHROTTLED_REPLAY_AGE_MILLIS) {
+      catchUpBudget.reset();
+      return Long.MAX_VALUE;
+    }
+    return catchUpBudget.computeFreeRowCount(
+        latest.totalRowCount(), countRowsAfter(state, replayedId, latest));
   }
 
   /**
@@ -104,7 +127,7 @@ final class VisibilityLag {
     return state.getMembership().listMembers(Member.Role.SERVE).stream()
         .filter(filter)
         .map(cluster.peers()::getServeProgress)
-        .filter(progress -> progress.snapshotId() >= 0)
+        .filter(ServeProgress::hasCaughtUp)
         .toList();
   }
 
@@ -174,7 +197,7 @@ final class VisibilityLag {
     return largestRowCount;
   }
 
-  /** Snapshots that the state no longer lists are counted by whole packs. */
+  /** Snapshots that the state no longer lists count as equal parts of their pack. */
   private static long countRowsAfter(LakeState state, long snapshotId, Snapshot latest) {
     if (snapshotId == latest.id()) {
       return 0;
@@ -184,7 +207,10 @@ final class VisibilityLag {
     Snapshot next;
     while ((next = state.findSnapshot(nextId)) == null) {
       Pack pack = requireNonNull(state.findPack(nextId));
-      packedRowCount += pack.rowCount();
+      double remainingShare =
+          (pack.lastSnapshotId() - nextId + 1.0)
+              / (pack.lastSnapshotId() - pack.firstSnapshotId() + 1);
+      packedRowCount += (long) (pack.rowCount() * remainingShare);
       nextId = pack.lastSnapshotId() + 1;
     }
     return packedRowCount

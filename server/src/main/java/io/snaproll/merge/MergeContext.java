@@ -180,7 +180,7 @@ record MergeContext(
 
   /** The shards get the link and the processors first, unless they need this replica's changes. */
   boolean shouldYieldToShards(int bucketId) {
-    return cluster.peers().getServeProgress(cluster.self()).snapshotId() < 0
+    return !cluster.peers().getServeProgress(cluster.self()).hasCaughtUp()
         && !cluster.state().getMembership().getShardIds(cluster.self().nodeId()).isEmpty()
         && countRestoredOwners(bucketId) > 0;
   }

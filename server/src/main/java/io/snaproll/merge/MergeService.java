@@ -185,7 +185,7 @@ public final class MergeService implements AutoCloseable {
                     Bucket.findMinOperatorSnapshotId(buckets),
                     regenerator.findMinOperatorSnapshotId())));
     caughtUp = cluster.isActingMember() && buckets.stream().noneMatch(Bucket::isLagging);
-    starting &= !caughtUp && cluster.peers().getServeProgress(cluster.self()).snapshotId() < 0;
+    starting &= !caughtUp && !cluster.peers().getServeProgress(cluster.self()).hasCaughtUp();
     regenerator.advance();
   }
 }

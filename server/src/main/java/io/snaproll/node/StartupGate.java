@@ -2,10 +2,10 @@ package io.snaproll.node;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Peers;
+import io.snaproll.cluster.PipelineProgress;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.lake.Membership;
-import io.snaproll.query.coordinate.ServeService;
 import java.util.concurrent.Executor;
 
 /**
@@ -23,6 +23,7 @@ final class StartupGate {
   private static final long TIMEOUT_MILLIS = 30_000;
 
   private final Cluster cluster;
+  private final PipelineProgress pipeline;
   private final Executor executor;
   private long startMillis;
   private boolean sawOutage;
@@ -30,6 +31,7 @@ final class StartupGate {
 
   StartupGate(Cluster cluster) {
     this.cluster = cluster;
+    pipeline = new PipelineProgress(cluster.lake(), cluster::state, cluster.peers());
     executor = cluster.environment().createExecutor("startup-gate", 1);
     closed = cluster.self().hasRole(Role.SERVE);
   }
@@ -51,10 +53,9 @@ final class StartupGate {
 
   private void update() {
     long elapsedMillis = cluster.environment().monotonicMillis() - startMillis;
-    boolean isVisible = ServeService.getVisibleSnapshotId(cluster) >= 0;
+    boolean isVisible = pipeline.findServedSnapshotId(Peers.ServeProgress::hasCaughtUp) >= 0;
     boolean isRestoring = isAnyServerRestoring();
     if (elapsedMillis >= TIMEOUT_MILLIS || (isVisible && !(sawOutage && isRestoring))) {
-
       closed = false;
       return;
     }
@@ -68,8 +69,7 @@ final class StartupGate {
     Peers peers = cluster.peers();
     return (cluster.self().hasRole(Role.SERVE) && !cluster.isActingMember())
         || membership.listMembers(Role.SERVE).stream()
-            .filter(
-                member -> peers.isLive(member) && peers.getServeProgress(member).snapshotId() < 0)
+            .filter(member -> peers.isLive(member) && !peers.getServeProgress(member).hasCaughtUp())
             .anyMatch(member -> !membership.getShardIds(member.nodeId()).isEmpty());
   }
 }

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.snaproll.access.Caller;
 import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.lake.SchemaCatalog;
@@ -106,6 +107,7 @@ final class ReadClients {
     long sendSnapshotId = simulation.history.getLatestSnapshotId();
     long startMicros = machine.getStartMicros();
     machine.checkReadiness();
+    boolean wasReady = machine.isReady();
     machine.<Answer>call(
         (node, eventLoop) -> read(node, request, new HedgeCounter(eventLoop)),
         (answer, refusal) -> {
@@ -118,8 +120,11 @@ final class ReadClients {
             checkAnswer(machine.getNodeId(), request, sendMicros, answer);
             scheduler.check(
                 request.snapshotId() != null
-                    || simulation.history.getStalenessMillis(answer.snapshotId(), startMicros) <= 0,
-                "%s answered at snapshot %d, which was superseded before its process started",
+                    || simulation.history.getStalenessMillis(answer.snapshotId(), startMicros) <= 0
+                    || (!wasReady
+                        && answer.stalenessMillis() == LogFollower.UNBOUNDED_STALENESS_MILLIS),
+                "%s answered at snapshot %d, which was superseded before its process started,"
+                    + " although it was ready or with a bound of the staleness",
                 machine.getNodeId(),
                 answer.snapshotId());
           } else {

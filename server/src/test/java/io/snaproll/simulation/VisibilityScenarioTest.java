@@ -140,6 +140,39 @@ class VisibilityScenarioTest {
     }
   }
 
+  @ScriptedTest
+  void soleReaderAnswersFromItsCheckpointWhileItCatchesUp(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 0, ALL_REPLICAS, 600_000)) {
+      cluster.simulation.addMachine(List.of(Role.INGEST, Role.MERGE));
+      Machine reader = cluster.addNode(Role.SERVE);
+      Machine writer = cluster.getNode(0);
+      long checkpointedId = cluster.commitRequest(writer);
+      cluster.scheduler.runFor(40 * SECOND);
+      reader.crash();
+      writer.slowDownExecutor("merge", 15 * SECOND);
+      long missedId = cluster.commitRequest(writer);
+      reader.start();
+      cluster.scheduler.runFor(3 * SECOND);
+
+      Answer answer =
+          cluster.readAnswer(reader, createRequest("orders_daily", checkpointedId, null));
+      assertThat(answer.snapshotId()).isLessThan(missedId);
+      assertThat(reader.isReady()).isFalse();
+      long startMicros = cluster.scheduler.getNowMicros();
+      var sessionRead = createRequest("orders_daily", missedId, null);
+      assertThat(cluster.awaitResult(cluster.sendRead(reader, sessionRead)).refusal())
+          .hasMessageContaining("is catching up");
+      assertThat(cluster.scheduler.getNowMicros() - startMicros).isLessThan(20 * MILLISECOND);
+      var freshRead = new ReadClients.Request(sessionRead.questions(), 0, null, null, 2_000L);
+      assertThat(cluster.awaitResult(cluster.sendRead(reader, freshRead)).refusal())
+          .hasMessageContaining("above max_staleness_ms");
+
+      writer.slowDownExecutor("merge", 0);
+      cluster.waitUntilReady();
+      cluster.readAnswer(reader, sessionRead);
+    }
+  }
+
   /** An acknowledgement cannot wait without a bound, so a starved node breaks the 10 s. */
   @Test
   @ExpectedFailure("the served snapshot 10 s after the acknowledgement")

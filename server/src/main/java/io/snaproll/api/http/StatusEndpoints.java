@@ -141,8 +141,10 @@ final class StatusEndpoints {
     Map<String, String> body = new LinkedHashMap<>(Map.of("status", "live"));
     if (node.findServe().filter(ServeService::isRestoring).isPresent()) {
       body.put("phase", "restoring");
+    } else if (node.findServe().filter(ServeService::isCatchingUp).isPresent()) {
+      body.put("phase", "catching_up");
     } else if (node.isWarmingUp()) {
-      body.put("phase", node.isServing() ? "warming_up" : "restoring");
+      body.put("phase", node.isServing() ? "warming_up" : "catching_up");
     }
     return ApiResponse.ofJson(HttpResponseStatus.OK, body);
   }

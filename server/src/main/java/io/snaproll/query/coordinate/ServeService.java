@@ -247,6 +247,13 @@ public final class ServeService {
       Executor executor,
       RequestContext context,
       LongConsumer snapshotListener) {
+    // The catch-up takes seconds, and reads that wait for it would take its processors.
+    if (isCatchingUp() && requestedOptions.minSnapshot() > getVisibleSnapshotId(cluster)) {
+      return CompletableFuture.failedFuture(
+          RequestException.unavailable(
+              "node %s is catching up, and lacks min_snapshot=%d"
+                  .formatted(cluster.self().nodeId(), requestedOptions.minSnapshot())));
+    }
     ReadOptions options;
     try {
       options = views.restrict(queries, requestedOptions);
@@ -300,7 +307,13 @@ public final class ServeService {
   public boolean isCaughtUp() {
     BitSet assignedIds = cluster.state().getMembership().getShardIds(cluster.self().nodeId());
     return replicator.getServed().findShards(assignedIds) != null
+        && !isCatchingUp()
         && getVisibleSnapshotId(cluster) >= 0;
+  }
+
+  /** Returns whether this node answers from shards that have not been current since its start. */
+  public boolean isCatchingUp() {
+    return cluster.peers().getServeProgress(cluster.self()).servesBeforeCatchUp();
   }
 
   /** Returns whether this node is assigned shards and serves none yet. */

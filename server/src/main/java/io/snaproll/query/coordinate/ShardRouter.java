@@ -79,8 +79,8 @@ final class ShardRouter {
       return false;
     }
     for (Member member : cluster.state().getMembership().members()) {
-      long peerSnapshotId =
-          cluster.peers().getServeProgress(cluster.peers().resolveProcess(member)).snapshotId();
+      ServeProgress peer = cluster.peers().getServeProgress(cluster.peers().resolveProcess(member));
+      long peerSnapshotId = peer.hasCaughtUp() ? peer.snapshotId() : -1;
       if (stalenessMillis > MAX_PREFERRED_STALENESS_MILLIS
           ? peerSnapshotId > snapshotId
           : cluster.log().wasNewestWithin(peerSnapshotId, stalenessMillis / 2)) {

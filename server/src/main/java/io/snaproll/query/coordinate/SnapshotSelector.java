@@ -97,7 +97,9 @@ public final class SnapshotSelector {
   /** Returns the staleness of {@code snapshotId}, or throws if it exceeds max_staleness_ms. */
   public static long checkStaleness(Cluster cluster, ReadOptions options, long snapshotId) {
     long stalenessMillis = cluster.log().getStalenessMillis(snapshotId);
-    if (stalenessMillis == LogFollower.UNBOUNDED_STALENESS_MILLIS && !options.fixesSnapshot()) {
+    if (stalenessMillis == LogFollower.UNBOUNDED_STALENESS_MILLIS
+        && !options.fixesSnapshot()
+        && !isCatchingUp(cluster)) {
       throw RequestException.unavailable(
           "snapshot " + snapshotId + " was superseded before this node started");
     }
@@ -114,10 +116,18 @@ public final class SnapshotSelector {
     return stalenessMillis;
   }
 
-  /** While the lake or a merge node is unreachable, dashboards keep their last figures. */
+  /**
+   * Dashboards keep their last figures while the lake or a merge node is unreachable, and while the
+   * node catches up after a start at which no other node had later ones.
+   */
   private static boolean hasDefaultLimit(Cluster cluster, ReadOptions options) {
     return !options.fixesSnapshot()
         && options.maxStalenessMillis().isEmpty()
-        && !cluster.health().hasFeedOutage();
+        && !cluster.health().hasFeedOutage()
+        && !isCatchingUp(cluster);
+  }
+
+  private static boolean isCatchingUp(Cluster cluster) {
+    return cluster.peers().getServeProgress(cluster.self()).servesBeforeCatchUp();
   }
 }

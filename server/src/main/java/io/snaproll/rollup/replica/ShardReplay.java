@@ -149,15 +149,18 @@ public final class ShardReplay {
     return snapshotId;
   }
 
+  /** Returns whether no shard is ahead of the others, as those of later checkpoints start. */
+  boolean areShardsLevel() {
+    return shards.stream().allMatch(shard -> shard.snapshotId() == snapshotId);
+  }
+
   long getHeapBytes() {
     return evictor.getHeapBytes();
   }
 
   /** The first call at which all shards of the lake are level creates their combined totals. */
   ServedShards toServedShards(SliceIndex slices, long commitTimeMillis) {
-    if (combinedTotals == null
-        && shards.size() == shardsById.length
-        && shards.stream().allMatch(shard -> shard.snapshotId() == snapshotId)) {
+    if (combinedTotals == null && shards.size() == shardsById.length && areShardsLevel()) {
       combinedTotals = CombinedTotals.create(updateSchema(), shards, maxCombinedBytes);
     }
     return new ServedShards(

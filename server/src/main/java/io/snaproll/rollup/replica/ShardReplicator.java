@@ -2,6 +2,7 @@ package io.snaproll.rollup.replica;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Peers.ServeProgress;
+import io.snaproll.cluster.PipelineProgress;
 import io.snaproll.lake.Membership;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.merge.ChangeFeed;
@@ -20,15 +21,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the shards that the placement assigns to this node at the end of the log, and publishes
- * them for readers. A new shard is published only once it has caught up, and an unassigned one is
- * kept until its new owners serve it. A drained node keeps all of its shards, so that the clients
- * that still reach it cost the other nodes nothing. State belongs to the apply executor.
+ * them for readers. A new shard is published once it has caught up, or earlier if the node serves
+ * nothing and no other node has later figures. An unassigned one is kept until its new owners serve
+ * it. A drained node keeps all of its shards, so that the clients that still reach it cost the
+ * other nodes nothing. State belongs to the apply executor.
  */
 public final class ShardReplicator implements ShardReplay.Listener {
   private static final long RECONCILE_INTERVAL_MILLIS = 100;
   private static final int SHARDS_PER_COPY = 32;
   private static final long CAUGHT_UP_STALENESS_MILLIS = 1_000;
   private static final long MIN_ANNOUNCE_INTERVAL_MILLIS = 10;
+
+  /** Leaves a new process time to hear from the peers that serve later snapshots. */
+  private static final long DISCOVERY_MILLIS = 1_000;
 
   /** Leaves time to discover the peers, and to measure the disk after a restore. */
   private static final long TAKEOVER_DELAY_MILLIS = 2_000;
@@ -37,6 +42,8 @@ public final class ShardReplicator implements ShardReplay.Listener {
   private final Cluster cluster;
   private final Executor executor;
   private final DiskReserve diskReserve;
+  private final PipelineProgress pipeline;
+  private final long startMillis;
   private final ShardRestorer backgroundRestorer;
 
   /** Used while the node serves nothing, so that there is no query to yield to. */
@@ -54,6 +61,10 @@ public final class ShardReplicator implements ShardReplay.Listener {
   private volatile ServedShards served = ServedShards.NONE;
   private boolean replayPublished;
   private boolean restoring;
+
+  /** The served shards have been current since the node last served none. */
+  private boolean hasCaughtUp;
+
   private boolean peersReadShardsHere;
   private long lastRestoreMillis;
   private long nextAnnounceMillis = Long.MIN_VALUE;
@@ -65,9 +76,11 @@ public final class ShardReplicator implements ShardReplay.Listener {
     Environment environment = cluster.environment();
     executor = environment.createExecutor("apply", 1);
     backgroundRestorer =
-        new ShardRestorer(context, this::isCaughtUp, environment::createBackgroundExecutor);
-    foregroundRestorer = new ShardRestorer(context, this::isCaughtUp, environment::createExecutor);
-    lastRestoreMillis = environment.monotonicMillis();
+        new ShardRestorer(context, this::canPublish, environment::createBackgroundExecutor);
+    foregroundRestorer = new ShardRestorer(context, this::canPublish, environment::createExecutor);
+    pipeline = new PipelineProgress(cluster.lake(), cluster::state, cluster.peers());
+    startMillis = environment.monotonicMillis();
+    lastRestoreMillis = startMillis;
     waiters = new SnapshotWaiters();
     sliceReplicator = new SliceReplicator(cluster, context.memory(), executor);
     slices = sliceReplicator.getSlices();
@@ -138,11 +151,21 @@ public final class ShardReplicator implements ShardReplay.Listener {
     replaceShards(replacements);
   }
 
-  private boolean isCaughtUp(long snapshotId) {
+  private boolean canPublish(ShardReplay restore) {
+    long snapshotId = restore.getSnapshotId();
     long servedId = served.snapshotId();
-    return servedId >= 0
-        ? snapshotId >= servedId
-        : cluster.log().wasNewestWithin(snapshotId, CAUGHT_UP_STALENESS_MILLIS);
+    if (servedId >= 0) {
+      return snapshotId >= servedId;
+    }
+    return isCurrent(snapshotId)
+        || (cluster.environment().monotonicMillis() - startMillis >= DISCOVERY_MILLIS
+            && restore.areShardsLevel()
+            && snapshotId >= cluster.state().getOldestRetainedSnapshotId()
+            && snapshotId >= pipeline.findServedSnapshotId(ServeProgress::hasCaughtUp));
+  }
+
+  private boolean isCurrent(long snapshotId) {
+    return cluster.log().wasNewestWithin(snapshotId, CAUGHT_UP_STALENESS_MILLIS);
   }
 
   private void handleLogEntry() {
@@ -185,7 +208,7 @@ public final class ShardReplicator implements ShardReplay.Listener {
       ShardRestorer restorer = shards.isEmpty() ? foregroundRestorer : backgroundRestorer;
       var mode = shards.isEmpty() ? ShardRestorer.Mode.DEFER_COPY : ShardRestorer.Mode.COPY;
       restorer.restore(missingIds, mode, createRestoreCallback());
-    } else if (!restoring) {
+    } else if (!restoring && hasCaughtUp) {
       copyNextShards(assignedIds);
     }
     if (!restoring) {
@@ -256,7 +279,8 @@ public final class ShardReplicator implements ShardReplay.Listener {
     List<String> ownerIds = membership.shardOwners().get(shardId);
     return membership.members().stream()
         .filter(member -> ownerIds.contains(member.nodeId()))
-        .allMatch(member -> cluster.peers().getServeProgress(member).hasShard(shardId));
+        .map(cluster.peers()::getServeProgress)
+        .allMatch(progress -> progress.hasShard(shardId) && progress.hasCaughtUp());
   }
 
   private void adopt(List<Shard> restored) {
@@ -299,13 +323,20 @@ public final class ShardReplicator implements ShardReplay.Listener {
   }
 
   private void reportProgress() {
+    long servedId = served.snapshotId();
+    hasCaughtUp = servedId >= 0 && (hasCaughtUp || isCurrent(servedId));
+    long catchUpId = hasCaughtUp ? -1 : servedId;
+    if (servedId < 0 && (restoring || replay != null)) {
+      catchUpId = foregroundRestorer.getReplayedSnapshotId();
+    }
     cluster
         .peers()
         .setServeProgress(
             new ServeProgress(
                 served.shardIds().toLongArray(),
-                served.snapshotId(),
-                diskReserve.getMissingBytes()));
+                servedId,
+                diskReserve.getMissingBytes(),
+                catchUpId));
   }
 
   private void publish(ServedShards updated) {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,18 +36,19 @@ final class ShardRestorer {
 
   private final ShardReplay.Context context;
   private final Cluster cluster;
-  private final LongPredicate isCaughtUp;
+  private final Predicate<ShardReplay> canHandOver;
   private final Executor executor;
   private final ParallelApplier parallelApplier;
   private final BitSet deferredIds = new BitSet();
   private volatile @Nullable ShardReplay replay;
+  private volatile long replayedSnapshotId = -1;
 
   ShardRestorer(
       ShardReplay.Context context,
-      LongPredicate isCaughtUp,
+      Predicate<ShardReplay> canHandOver,
       BiFunction<String, Integer, Executor> executorFactory) {
     this.context = context;
-    this.isCaughtUp = isCaughtUp;
+    this.canHandOver = canHandOver;
     cluster = context.cluster();
     executor = executorFactory.apply("restore", 1);
     parallelApplier =
@@ -55,7 +56,7 @@ final class ShardRestorer {
             "restore-apply", cluster.environment().processorCount(), executorFactory);
   }
 
-  /** Hands over the caught-up shards, or none if the restore failed and should be repeated. */
+  /** Hands over the replayed shards, or none if the restore failed and should be repeated. */
   void restore(BitSet shardIds, Mode mode, Consumer<List<Shard>> callback) {
     long shareBytes =
         Math.min(
@@ -64,6 +65,7 @@ final class ShardRestorer {
                 .computeShardShareBytes(mode == Mode.FINISH_COPY ? 0 : shardIds.cardinality()),
             context.memory().computeFreeBytes() / shardIds.cardinality());
     CheckpointCatalog catalog = context.catalog();
+    replayedSnapshotId = -1;
     cluster.peers().setLoadingShards(true);
     catalog.executeIo(
         () -> {
@@ -84,6 +86,11 @@ final class ShardRestorer {
             callback.accept(List.of());
           }
         });
+  }
+
+  /** Returns how far the latest restore has come, or -1 before its shards are loaded. */
+  long getReplayedSnapshotId() {
+    return replayedSnapshotId;
   }
 
   synchronized BitSet takeDeferredIds() {
@@ -125,7 +132,8 @@ final class ShardRestorer {
         new ShardReplay.Listener() {
           @Override
           public void onProgress(ShardReplay current) {
-            if (isCaughtUp.test(current.getSnapshotId())) {
+            replayedSnapshotId = current.getSnapshotId();
+            if (canHandOver.test(current)) {
               LOG.atInfo()
                   .addKeyValue("shard_count", shards.size())
                   .addKeyValue("snapshot_id", current.getSnapshotId())
