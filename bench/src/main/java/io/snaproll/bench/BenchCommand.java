@@ -45,6 +45,12 @@ final class BenchCommand implements Callable<Integer> {
       description = "The server to measure: ${COMPLETION-CANDIDATES}. A reference is one process.")
   private Server.Kind serverKind = Server.Kind.SNAPROLL;
 
+  @Option(
+      names = "--flink-option",
+      paramLabel = "KEY=VALUE",
+      description = "Overrides a line of bench/flink/flink.properties.")
+  private List<String> flinkOptions = new ArrayList<>();
+
   @Mixin private final Launcher launcher = new Launcher();
   @Mixin private final BenchCluster.Options clusterOptions = new BenchCluster.Options();
 
@@ -256,6 +262,14 @@ final class BenchCommand implements Callable<Integer> {
       case PINOT ->
           new PinotServer(
               clusterOptions, launcher.getPath(), processes, eventOptions.eventRate > 0, out);
+      case FLINK -> {
+        String javaOptions =
+            spec.commandLine().getParseResult().hasMatchedOption("--node-java-options")
+                ? clusterOptions.nodeJavaOptions
+                : FlinkServer.DEFAULT_JAVA_OPTIONS;
+        var settings = new FlinkServer.Settings(dataset.views(), javaOptions, flinkOptions);
+        yield new FlinkServer(clusterOptions, settings, launcher.getPath(), processes, out);
+      }
       case NETTY -> {
         if (!spec.commandLine().getParseResult().hasMatchedOption("--nodes")) {
           clusterOptions.nodeCount = 1;
@@ -346,8 +360,8 @@ final class BenchCommand implements Callable<Integer> {
         "--events-only needs an --event-rate above 0, and excludes --query-rate, --drills and"
             + " --server=netty");
     requireOption(
-        !printsProfile || (isSnaproll && nodeUrls.isEmpty()),
-        "--profile needs --server=snaproll, and no --url");
+        !printsProfile || ((isSnaproll || serverKind == Server.Kind.FLINK) && nodeUrls.isEmpty()),
+        "--profile needs --server=snaproll or flink, and no --url");
     requireOption(
         ingestUrls.isEmpty() || !nodeUrls.isEmpty(), "--ingest-url=" + ingestUrls + " needs --url");
   }
@@ -358,13 +372,21 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   private void validateNormalizedOptions() {
+    boolean isFlink = serverKind == Server.Kind.FLINK;
+    requireOption(flinkOptions.isEmpty() || isFlink, "--flink-option needs --server=flink");
+    requireOption(
+        !isFlink
+            || (marketplaceOptions.isNormalized()
+                && (eventsOnlyMode != null || !ingestRequestSizes.isEmpty())),
+        "--server=flink needs --workload=normalized, and --ingest or --events-only");
     if (!marketplaceOptions.isNormalized()) {
       normalizedOptions.requireUnused(spec);
       return;
     }
     requireOption(
-        serverKind == Server.Kind.SNAPROLL && !protocol.isSql(),
-        "--workload=normalized needs --server=snaproll, and --protocol=http, pages or http2");
+        (serverKind == Server.Kind.SNAPROLL || isFlink) && !protocol.isSql(),
+        "--workload=normalized needs --server=snaproll or flink, and --protocol=http, pages or"
+            + " http2");
     requireOption(
         normalizedOptions.listViews().contains(View.SELLER_DAILY_REVENUE)
             || (tileMix == TileMix.STANDARD

@@ -20,14 +20,19 @@ final class PinotEventSink implements EventSink {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   private final ApiClient gateway;
-  private final ApiClient broker;
+  private final VisibilityPoller poller;
   private final AtomicLong acknowledgedRowCount = new AtomicLong();
-  private volatile long visibleRowCount;
-  private long nextPollNanos = System.nanoTime();
 
   PinotEventSink(ApiClient gateway, ApiClient broker) {
     this.gateway = gateway;
-    this.broker = broker;
+    poller =
+        new VisibilityPoller(
+            POLL_INTERVAL,
+            () ->
+                broker
+                    .callJson(0, "POST", "/query/sql", PinotQueries.ROW_COUNT_REQUEST)
+                    .at("/resultTable/rows/0/0")
+                    .asLong(0));
   }
 
   @Override
@@ -70,24 +75,6 @@ final class PinotEventSink implements EventSink {
 
   @Override
   public void awaitVisibility(long requestId, long snapshotId) throws InterruptedException {
-    while (visibleRowCount < snapshotId) {
-      if (claimPoll()) {
-        visibleRowCount =
-            broker
-                .callJson(0, "POST", "/query/sql", PinotQueries.ROW_COUNT_REQUEST)
-                .at("/resultTable/rows/0/0")
-                .asLong(0);
-      } else {
-        Thread.sleep(POLL_INTERVAL.dividedBy(10));
-      }
-    }
-  }
-
-  private synchronized boolean claimPoll() {
-    if (System.nanoTime() - nextPollNanos < 0) {
-      return false;
-    }
-    nextPollNanos = System.nanoTime() + POLL_INTERVAL.toNanos();
-    return true;
+    poller.awaitVisibility(snapshotId);
   }
 }

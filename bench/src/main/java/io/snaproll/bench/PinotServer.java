@@ -1,16 +1,13 @@
 package io.snaproll.bench;
 
-import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * The reference that aggregates at query time: a Pinot upsert table fed from Kafka. Pinot's four
@@ -21,18 +18,9 @@ final class PinotServer implements Server, TileServer {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
   private static final int HISTORY_REQUEST_COUNT = 8;
   private static final int CONNECTION_COUNT = 12;
-  private static final List<String> OPENED_PACKAGES =
-      List.of(
-          "java.lang",
-          "java.lang.reflect",
-          "java.nio",
-          "java.util",
-          "jdk.internal.misc",
-          "sun.nio.ch");
 
   private final ProcessGroup processes;
   private final boolean hasEvents;
-  private final String classPath;
   private final ProcessHandle process;
   private final ApiClient broker;
   private final ApiClient gateway;
@@ -49,38 +37,19 @@ final class PinotServer implements Server, TileServer {
     this.processes = processes;
     this.hasEvents = hasEvents;
     List<URI> urls = ProcessGroup.listFreeNodeUrls(options.firstPort, 3);
-    Path root = launcher.toRealPath().resolve("../..").normalize();
-    Path project = root.resolve("bench/pinot");
-    processes.runCommand(
-        root.resolve("mvnw").toString(),
-        "--batch-mode",
-        "--quiet",
-        "--file",
-        project.toString(),
-        "compile");
-    classPath = project + "/target/classes" + File.pathSeparator + project + "/target/dependency/*";
+    ReferenceProject project = ReferenceProject.buildProject("pinot", launcher, processes);
     CpuPinning pinning = new CpuPinning(1, options.coresPerNode);
     process =
-        startProcess(
-            pinning.getCommandPrefix(0), options.nodeJavaOptions, "PinotCluster", urls.getFirst());
+        project.startProcess(
+            pinning.getCommandPrefix(0),
+            options.nodeJavaOptions,
+            "PinotCluster",
+            urls.getFirst().getPort());
     pinning.pinGenerator(processes, out);
-    startProcess(List.of(), "-Xmx2g", "KafkaGateway", urls.getLast());
+    project.startProcess(List.of(), "-Xmx2g", "KafkaGateway", urls.getLast().getPort());
     broker = new ApiClient(List.of(urls.getFirst()));
     gateway = new ApiClient(List.of(urls.getLast()));
     eventSink = new PinotEventSink(gateway, broker);
-  }
-
-  private ProcessHandle startProcess(
-      List<String> prefix, String javaOptions, String className, URI url) throws IOException {
-    String directory = processes.getDirectory().toString();
-    List<String> command = new ArrayList<>(prefix);
-    command.add(ProcessGroup.JAVA_COMMAND);
-    Stream.of(javaOptions.split(" ")).filter(option -> !option.isEmpty()).forEach(command::add);
-    OPENED_PACKAGES.forEach(name -> command.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
-    command.addAll(List.of("-Djava.io.tmpdir=" + directory, "-cp", classPath));
-    command.addAll(List.of("io.snaproll.pinot." + className, directory, "" + url.getPort()));
-    return processes.startServer(
-        className, new ProcessBuilder(command).directory(new File(directory)));
   }
 
   @Override

@@ -15,6 +15,7 @@ interface Server extends AutoCloseable {
     SNAPROLL,
     POSTGRES,
     PINOT,
+    FLINK,
     NETTY;
 
     @Override

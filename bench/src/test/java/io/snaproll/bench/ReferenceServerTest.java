@@ -69,6 +69,19 @@ class ReferenceServerTest {
         .containsPattern(EQUAL_FINAL_STATE);
   }
 
+  @Test
+  @EnabledIfSystemProperty(
+      named = "snaproll.flink",
+      matches = "true",
+      disabledReason = "downloads 200 MB")
+  void flinkEndsInTheModelsState() {
+    assertThat(
+            runBench(
+                "--server flink --launcher ../bin/snaproll --workload normalized --products 3000"
+                    + " --ingest 500 --flink-option parallelism.default=2"))
+        .containsPattern(EQUAL_FINAL_STATE);
+  }
+
   private static String formatCheckedRowPattern(TileType type) {
     return type.getLabel() + " .* [1-9][0-9]*\\R";
   }
