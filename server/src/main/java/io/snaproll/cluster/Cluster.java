@@ -6,6 +6,7 @@ import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.MemoryAccount;
+import io.snaproll.store.BoundStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -102,6 +103,11 @@ public final class Cluster {
     follower.start();
     peers.start(health::assessFeedState);
     failoverMonitor.start(environment, logExecutor);
+  }
+
+  /** {@code store} underlies the store of this node's lake. */
+  public void shareSentinels(BoundStore store) {
+    new SentinelRelay(transport, relayLinks).start(store, peers, self, this::isLeader);
   }
 
   /** Hands over the leadership, and asks the other nodes to stop reading from this one. */

@@ -47,6 +47,9 @@ public final class LogFollower {
   /** Lets a relay replace a silent leader's evidence before all of its subscribers poll too. */
   private static final long RELAY_ALLOWANCE_MILLIS = 200;
 
+  /** On a throttled store the appends observe the log's end, and polls leave them the requests. */
+  private static final int BATCH_INTERVALS_PER_POLL = 4;
+
   private static final long SYNC_TIMEOUT_MILLIS = 5_000;
   private static final long EARLY_SYNC_TIMEOUT_MILLIS = 1_200;
   private static final int MAX_POLL_ENTRY_COUNT = 64;
@@ -301,6 +304,8 @@ public final class LogFollower {
         intervalMillis = getRelayedPollIntervalMillis();
       }
     }
+    intervalMillis =
+        Math.max(intervalMillis, BATCH_INTERVALS_PER_POLL * commitLog.getBatchIntervalMillis());
     if (!bufferedEntries.isEmpty()) {
       transport.send(lastPusher, new ResendEntries(state.getLatest().id() + 1, getGapEndId()));
     }

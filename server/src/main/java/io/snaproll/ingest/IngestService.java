@@ -257,7 +257,7 @@ public final class IngestService {
     }
     return inFlightGroups.getLast().isOversized()
         || environment.monotonicMillis() - inFlightGroups.getLast().startMillis
-            >= SLOW_GROUP_MILLIS;
+            >= Math.max(SLOW_GROUP_MILLIS, cluster.lake().store().getBatchIntervalMillis());
   }
 
   /**

@@ -204,6 +204,11 @@ public final class CommitLog {
     return false;
   }
 
+  /** See {@link ObjectStore#getBatchIntervalMillis}; it does not block. */
+  public long getBatchIntervalMillis() {
+    return store.getBatchIntervalMillis();
+  }
+
   /** Returns the id of the last expired entry, or 0. */
   public long readBoundary() throws IOException {
     String markerKey = store.findLastMarker(BOUNDARY_PREFIX);

@@ -1,21 +1,19 @@
 package io.snaproll.store;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.snaproll.runtime.ThreadPriority;
 import io.snaproll.store.ObjectStore.PartSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +24,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Two things identify the store. Its {@linkplain ObjectStore#readFingerprint fingerprint}
  * differs in a copy that is made object by object, however current that is. A clone of the volume
- * keeps the fingerprint, but lacks the newest sentinel: an empty object that this process replaces
- * with each {@link #renewSentinel}.
+ * keeps the fingerprint, but lacks the newest of the {@link Sentinels}, which this process or a
+ * peer replaces every second.
  *
  * <p>A write, a listing, a missing object or a read of the last marker counts only if a check that
  * began after its request was routed finds both. The commit log reads the last marker after each
  * append and read, so that one check covers them. Checks overlap the requests of a commit, and add
- * no round trip to it. Thread-safe, except that one thread renews the sentinel.
+ * no round trip to it. The write of a derived object does not wait for its check, because the
+ * cluster survives the object's loss. On a throttled store all operations share one check in each
+ * {@linkplain #getBatchIntervalMillis interval}, which also spaces the commits and the polls.
+ * Thread-safe, except that one thread renews the sentinel.
  */
 public final class BoundStore implements ObjectStore {
   /** Holds empty objects that matter only to running processes, and that last one to two days. */
@@ -40,14 +41,17 @@ public final class BoundStore implements ObjectStore {
 
   private static final long RENEWAL_INTERVAL_MILLIS = 1_000;
 
+  /** A renewal interval, and the time that a peer's renewal takes. */
+  private static final long ANNOUNCEMENT_TIMEOUT_MILLIS = 1_500;
+
   /** Less than the time by which a write outlasts a check. */
   private static final long WRITE_CHECK_DELAY_NANOS = 2_000_000;
 
-  /** A backup program fails on an object that it listed and cannot read, so deletions are rare. */
-  static final int RENEWALS_PER_DELETION = 30;
+  /** So many intervals let a background operation share the check of a live one. */
+  private static final int BACKGROUND_INTERVAL_COUNT = 4;
 
-  /** Counted in renewals, so that neither a wrong clock nor a full store ages a live sentinel. */
-  private static final int RENEWALS_PER_CLEANUP = 86_400;
+  /** Writes of derived objects within this time share a check, for which they do not wait. */
+  private static final long DERIVED_CHECK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** The cost of a request, which decides how the checks are scheduled. */
   enum Latency {
@@ -62,13 +66,12 @@ public final class BoundStore implements ObjectStore {
   private final String fingerprint;
   private final Latency latency;
   private final DownloadLimiter downloadLimiter = new DownloadLimiter(System::nanoTime);
-  private final List<String> replacedSentinelKeys = new ArrayList<>();
-  private volatile @Nullable String sentinelKey;
+  private final SharedRequest<Boolean> sharedCheck = new SharedRequest<>(this::sendCheck);
+  private final Sentinels sentinels;
+  private volatile Consumer<String> sentinelListener = _ -> {};
+  private volatile long announcementDeadlineNanos = System.nanoTime();
   private volatile boolean lastCheckFoundCopy;
   private volatile boolean conditionalWritesInDoubt;
-  private Set<String> keysAtLastCleanup = Set.of();
-  private long renewalCount;
-  private @Nullable CompletableFuture<Boolean> pendingCheck;
 
   /**
    * Binds to the present target of {@code store} without writing to it. The object {@code
@@ -78,76 +81,78 @@ public final class BoundStore implements ObjectStore {
     this.store = store;
     this.fingerprintKey = fingerprintKey;
     this.latency = latency;
+    sentinels = new Sentinels(store);
     fingerprint = store.readFingerprint(fingerprintKey);
   }
 
-  /** Renews the sentinel on a daemon thread for the rest of the process's life. */
+  /** Starts a daemon thread that renews the sentinel whenever no peer has announced one in time. */
   public void startRenewals() {
-    Runnable renewal =
-        () -> {
-          try {
-            renewSentinel();
-          } catch (IOException _) {
-            // The previous sentinel stays valid, and the node's own operations report the failure.
-          }
-        };
-    var _ =
-        Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().name("store-sentinel").daemon().factory())
-            .scheduleWithFixedDelay(renewal, 0, RENEWAL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    Thread.ofPlatform().name("store-sentinel").daemon().start(this::runRenewals);
+  }
+
+  /** {@code listener} gets the key of each sentinel that this process has written and confirmed. */
+  public void setSentinelListener(Consumer<String> listener) {
+    sentinelListener = listener;
+  }
+
+  /**
+   * Takes the sentinel that a process on the same store has just confirmed, in place of the next
+   * renewal. Returns false if it is ignored: a directory's own sentinels cost nothing, and a
+   * delayed announcement must not make a copy pass.
+   */
+  public boolean adoptSentinel(String key) {
+    if (latency == Latency.LOW || lastCheckFoundCopy || !sentinels.adoptKey(key)) {
+      return false;
+    }
+    long timeoutMillis =
+        ANNOUNCEMENT_TIMEOUT_MILLIS + BACKGROUND_INTERVAL_COUNT * store.getBatchIntervalMillis();
+    announcementDeadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    return true;
   }
 
   /** Makes every clone that exists so far distinguishable from the store. */
   void renewSentinel() throws IOException {
-    String previousKey = sentinelKey;
-    String key = PREFIX + "sentinel-" + UUID.randomUUID();
-    put(key, new byte[0]);
-    // A sentinel that went to a copy just before the path was pointed back would fail every check.
-    if (store.get(key) == null) {
-      return;
-    }
-    sentinelKey = key;
-    if (previousKey != null) {
-      replacedSentinelKeys.add(previousKey);
-    }
-    if (replacedSentinelKeys.size() >= RENEWALS_PER_DELETION) {
-      while (!replacedSentinelKeys.isEmpty()) {
-        store.delete(replacedSentinelKeys.removeLast());
-      }
-    }
-    if (renewalCount++ % RENEWALS_PER_CLEANUP == 0) {
-      deleteOldObjects();
+    String key = sentinels.writeNext(this);
+    if (key != null) {
+      sentinelListener.accept(key);
+      sentinels.deleteReplaced(this);
     }
   }
 
   @Override
   public void put(String key, byte[] content) throws IOException {
     checkBeforeRequest();
-    AtomicReference<CompletableFuture<Boolean>> lastCheck = new AtomicReference<>();
+    if (StoreKeys.isDerived(key)) {
+      store.put(key, content);
+      checkAfterWrite(key);
+      return;
+    }
+    AtomicInteger attemptCount = new AtomicInteger();
+    AtomicReference<CompletableFuture<Boolean>> firstCheck = new AtomicReference<>();
     store.put(
         key,
         content,
         () -> {
-          // Hedged attempts run concurrently, and only the check that started last covers them all.
-          synchronized (lastCheck) {
-            lastCheck.set(startWriteCheck());
+          if (attemptCount.incrementAndGet() == 1) {
+            firstCheck.set(startCheck(WRITE_CHECK_DELAY_NANOS));
           }
         });
-    awaitCheck(Objects.requireNonNull(lastCheck.get()));
+    // The first check does not cover a retry or a hedge, and a check for each would multiply them.
+    awaitCheck(attemptCount.get() == 1 ? Objects.requireNonNull(firstCheck.get()) : startCheck(0));
   }
 
   @Override
   public void putFile(String key, Path source) throws IOException {
     checkBeforeRequest();
     store.putFile(key, source);
-    checkIdentity();
+    checkAfterWrite(key);
   }
 
   @Override
   public void putParts(String key, PartSource source) throws IOException {
     checkBeforeRequest();
     store.putParts(key, source);
-    checkIdentity();
+    checkAfterWrite(key);
   }
 
   /** The result counts only after a call of {@link #findLastMarker}. */
@@ -221,7 +226,7 @@ public final class BoundStore implements ObjectStore {
 
   @Override
   public String findLastMarker(String prefix) throws IOException {
-    CompletableFuture<Boolean> check = startCheck();
+    CompletableFuture<Boolean> check = startCheck(0);
     String key = store.findLastMarker(prefix);
     awaitCheck(check);
     return key;
@@ -264,18 +269,43 @@ public final class BoundStore implements ObjectStore {
   }
 
   @Override
+  public long getBatchIntervalMillis() {
+    return store.getBatchIntervalMillis();
+  }
+
+  @Override
   public String locate(String key) {
     return store.locate(key);
   }
 
   /** Deletes the objects that the previous call also saw. */
   void deleteOldObjects() throws IOException {
-    Set<String> oldKeys = keysAtLastCleanup;
-    keysAtLastCleanup = Set.copyOf(list(PREFIX));
-    for (String key : keysAtLastCleanup) {
-      if (oldKeys.contains(key) && StoreKeys.isOwned(key)) {
-        store.delete(key);
+    sentinels.deleteOldObjects(this);
+  }
+
+  private void runRenewals() {
+    while (true) {
+      long delayNanos = announcementDeadlineNanos - System.nanoTime();
+      if (delayNanos <= 0) {
+        try {
+          renewSentinel();
+        } catch (IOException _) {
+          // The previous sentinel stays valid, and the node's own operations report the failure.
+        }
+        delayNanos = TimeUnit.MILLISECONDS.toNanos(RENEWAL_INTERVAL_MILLIS);
       }
+      Uninterruptibles.sleepUninterruptibly(delayNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void checkAfterWrite(String key) throws IOException {
+    if (latency == Latency.HIGH && StoreKeys.isDerived(key)) {
+      long intervalNanos = TimeUnit.MILLISECONDS.toNanos(store.getBatchIntervalMillis());
+      var _ =
+          sharedCheck.joinNextRun(
+              DERIVED_CHECK_DELAY_NANOS + BACKGROUND_INTERVAL_COUNT * intervalNanos, 0);
+    } else {
+      checkIdentity();
     }
   }
 
@@ -301,40 +331,30 @@ public final class BoundStore implements ObjectStore {
   }
 
   private void checkIdentity() throws IOException {
-    awaitCheck(startCheck());
+    awaitCheck(startCheck(0));
   }
 
-  /**
-   * The files of a commit are routed at almost the same time, and share a check that starts later.
-   */
-  private CompletableFuture<Boolean> startWriteCheck() {
-    if (latency == Latency.LOW || ThreadPriority.isBackgroundThread()) {
-      return startCheck();
+  /** Requests that are routed within {@code delayNanos}, as a commit's files are, share it. */
+  private CompletableFuture<Boolean> startCheck(long delayNanos) {
+    long intervalNanos = TimeUnit.MILLISECONDS.toNanos(store.getBatchIntervalMillis());
+    if (ThreadPriority.isBackgroundThread()) {
+      return intervalNanos == 0
+          ? sendCheck()
+          : sharedCheck.joinNextRun(BACKGROUND_INTERVAL_COUNT * intervalNanos, intervalNanos);
     }
-    synchronized (this) {
-      if (pendingCheck == null) {
-        pendingCheck = RequestThreads.startRequest(this::runPendingCheck);
-      }
-      return pendingCheck;
-    }
+    return latency == Latency.LOW || delayNanos + intervalNanos == 0
+        ? sendCheck()
+        : sharedCheck.joinNextRun(delayNanos, intervalNanos);
   }
 
-  private boolean runPendingCheck() throws IOException {
-    LockSupport.parkNanos(WRITE_CHECK_DELAY_NANOS);
-    synchronized (this) {
-      pendingCheck = null;
-    }
-    return RequestThreads.awaitResult(startCheck());
-  }
-
-  private CompletableFuture<Boolean> startCheck() {
+  private CompletableFuture<Boolean> sendCheck() {
     return evaluateAsync(() -> fingerprint.equals(store.readFingerprint(fingerprintKey)))
-        .thenCombine(evaluateAsync(this::hasSentinel), Boolean::logicalAnd);
-  }
-
-  private boolean hasSentinel() throws IOException {
-    String key = sentinelKey;
-    return key == null || store.get(key) != null || (!key.equals(sentinelKey) && hasSentinel());
+        .thenCombine(evaluateAsync(sentinels::existsInStore), Boolean::logicalAnd)
+        .thenApply(
+            isSameStore -> {
+              lastCheckFoundCopy = !isSameStore;
+              return isSameStore;
+            });
   }
 
   private CompletableFuture<Boolean> evaluateAsync(StoreRequest<Boolean> condition) {
@@ -349,9 +369,7 @@ public final class BoundStore implements ObjectStore {
   }
 
   private void awaitCheck(CompletableFuture<Boolean> check) throws IOException {
-    boolean isSameStore = RequestThreads.awaitResult(check);
-    lastCheckFoundCopy = !isSameStore;
-    if (!isSameStore) {
+    if (!RequestThreads.awaitResult(check)) {
       throw new IOException(
           locate("")
               + " is no longer the store on which this node started; point it back, or stop all"

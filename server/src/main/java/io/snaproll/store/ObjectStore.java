@@ -164,6 +164,14 @@ public interface ObjectStore {
     return null;
   }
 
+  /**
+   * Returns for how long callers should collect work into one request: 0, unless the store refuses
+   * requests because of their rate. It does not block.
+   */
+  default long getBatchIntervalMillis() {
+    return 0;
+  }
+
   /** Returns the absolute path or URI at which an external program reads {@code key}. */
   String locate(String key);
 }

@@ -1,9 +1,11 @@
 package io.snaproll.store;
 
+import com.google.common.base.Strings;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -19,6 +21,7 @@ import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 
@@ -87,20 +90,26 @@ record S3Bucket(S3Traffic traffic, S3Location location) {
 
   /** Sends a request for each 1,000 keys. */
   List<String> listKeys(String prefix, Predicate<String> filter) throws IOException {
-    var pages =
-        traffic
-            .getClient()
-            .listObjectsV2Paginator(
-                request -> request.bucket(location.bucket()).prefix(location.toObjectKey(prefix)));
-    return send(
-        "list",
-        prefix,
-        () ->
-            pages.stream()
-                .flatMap(page -> checkListing(page).contents().stream())
-                .map(object -> location.toKey(object.key()))
-                .filter(filter)
-                .toList());
+    ListObjectsV2Request.Builder request =
+        ListObjectsV2Request.builder()
+            .bucket(location.bucket())
+            .prefix(location.toObjectKey(prefix));
+    List<String> keys = new ArrayList<>();
+    while (true) {
+      ListObjectsV2Response page =
+          send(
+              "list",
+              prefix,
+              () -> checkListing(traffic.getClient().listObjectsV2(request.build())));
+      page.contents().stream()
+          .map(object -> location.toKey(object.key()))
+          .filter(filter)
+          .forEach(keys::add);
+      if (Strings.isNullOrEmpty(page.nextContinuationToken())) {
+        return keys;
+      }
+      request.continuationToken(page.nextContinuationToken());
+    }
   }
 
   void deleteObject(String key) throws IOException {
@@ -210,7 +219,7 @@ record S3Bucket(S3Traffic traffic, S3Location location) {
   /** A credential provider that fails throws unchecked exceptions of any type. */
   private <T> T send(String operation, String key, Supplier<T> request) throws IOException {
     try {
-      return request.get();
+      return traffic.getAttempts().sendWithRetries(request);
     } catch (RuntimeException e) {
       throw S3Errors.convertFailure(operation, location.toUri(key), e);
     }

@@ -3,7 +3,6 @@ package io.snaproll.store;
 import java.net.URI;
 import java.time.Duration;
 import java.util.function.Consumer;
-import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
@@ -13,13 +12,11 @@ import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
-import software.amazon.awssdk.retries.api.BackoffStrategy;
-import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 
-/** The connections, timeouts and retries of requests to S3. */
+/** The connections and timeouts of requests to S3, whose retries are in {@link S3Attempts}. */
 final class S3Clients {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
@@ -28,11 +25,6 @@ final class S3Clients {
 
   /** Short, because a request on a connection that the server has closed needs a retry. */
   private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(10);
-
-  private static final int MAX_ATTEMPT_COUNT = 6;
-  private static final Duration BASE_RETRY_DELAY = Duration.ofMillis(25);
-  private static final Duration BASE_THROTTLED_RETRY_DELAY = Duration.ofMillis(250);
-  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
 
   private static final ExecutionAttribute<Consumer<SdkHttpRequest>> SUCCESS_LISTENER =
       new ExecutionAttribute<>("SnaprollSuccessListener");
@@ -105,7 +97,7 @@ final class S3Clients {
         .endpointProvider(createEndpointProvider())
         .overrideConfiguration(
             configuration -> {
-              configuration.retryStrategy(createRetryStrategy());
+              configuration.retryStrategy(AwsRetryStrategy.doNotRetry());
               configuration.addExecutionInterceptor(new SuccessInterceptor());
               if (delay != null) {
                 configuration.addExecutionInterceptor(new DelayInterceptor(delay));
@@ -136,22 +128,5 @@ final class S3Clients {
             parameters.endpoint() == null
                 ? parameters
                 : parameters.toBuilder().forcePathStyle(true).build());
-  }
-
-  /**
-   * MinIO closes the connection after it refused a write, so the next request needs a retry. Those
-   * would use up the SDK's retry quota, which is therefore off.
-   */
-  private static RetryStrategy createRetryStrategy() {
-    return AwsRetryStrategy.standardRetryStrategy().toBuilder()
-        .maxAttempts(MAX_ATTEMPT_COUNT)
-        .circuitBreakerEnabled(false)
-        .backoffStrategy(BackoffStrategy.exponentialDelay(BASE_RETRY_DELAY, MAX_RETRY_DELAY))
-        .throttlingBackoffStrategy(
-            BackoffStrategy.exponentialDelay(BASE_THROTTLED_RETRY_DELAY, MAX_RETRY_DELAY))
-        .retryOnException(failure -> S3Errors.hasCode(failure, "ConditionalRequestConflict"))
-        // The XML parser hides the IOException of a truncated response.
-        .retryOnException(failure -> failure.getCause() instanceof XMLStreamException)
-        .build();
   }
 }

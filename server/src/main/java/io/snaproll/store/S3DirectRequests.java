@@ -62,18 +62,32 @@ final class S3DirectRequests {
     }
   }
 
-  private interface Attempt {
+  private interface Exchange {
     Response send(Endpoint endpoint) throws IOException;
   }
 
+  private static final class UnexpectedStatusException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    final int status;
+
+    UnexpectedStatusException(int status) {
+      super("the response has status " + status);
+      this.status = status;
+    }
+  }
+
   private final IdentityProvider<? extends AwsCredentialsIdentity> credentialsProvider;
+  private final S3Attempts attempts;
   private final @Nullable Runnable delay;
   private volatile @Nullable Endpoint endpoint;
 
   /** {@code delay} is as in {@link S3Clients#createClient}. */
   S3DirectRequests(
       IdentityProvider<? extends AwsCredentialsIdentity> credentialsProvider,
+      S3Attempts attempts,
       @Nullable Runnable delay) {
+    this.attempts = attempts;
     this.delay = delay;
     this.credentialsProvider = credentialsProvider;
   }
@@ -166,16 +180,31 @@ final class S3DirectRequests {
         });
   }
 
-  private @Nullable Response trySend(Attempt attempt) {
+  private @Nullable Response trySend(Exchange exchange) {
     Endpoint current = endpoint;
     if (current == null) {
       return null;
     }
     try {
-      return attempt.send(current);
+      return sendAttempt(exchange, current);
     } catch (IOException | RuntimeException e) {
       endpoint = null;
       return null;
+    }
+  }
+
+  private Response sendAttempt(Exchange exchange, Endpoint current) throws IOException {
+    S3Attempts.Attempt attempt = attempts.startAttempt();
+    int status = S3Attempts.NO_RESPONSE;
+    try {
+      Response response = exchange.send(current);
+      status = response.headers().statusCode();
+      return response;
+    } catch (UnexpectedStatusException e) {
+      status = e.status;
+      throw e;
+    } finally {
+      attempt.recordStatus(status);
     }
   }
 
@@ -228,7 +257,7 @@ final class S3DirectRequests {
           && new String(content, UTF_8).contains("<Code>NoSuchKey</Code>")) {
         return new Response(headers, null);
       }
-      throw new IOException("the response has status " + headers.statusCode());
+      throw new UnexpectedStatusException(headers.statusCode());
     }
   }
 

@@ -22,6 +22,9 @@ final class S3Markers {
   private static final StoredFormat FORMAT = new StoredFormat("last-marker", 1);
   private static final String POINTER_NAME = "last";
 
+  /** Only another writer, or a lost response, is a reason to repeat a write. */
+  static final int MAX_ATTEMPT_COUNT = 5;
+
   /** Without an object, {@code eTag} is null and {@code markerKey} is empty. */
   private record Pointer(@Nullable String eTag, String markerKey) {}
 
@@ -54,7 +57,7 @@ final class S3Markers {
   void publish(String key) throws IOException {
     String prefix = key.substring(0, key.lastIndexOf('/') + 1);
     byte[] content = FORMAT.wrap(key.getBytes(UTF_8));
-    while (true) {
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       Pointer pointer = readPointer(prefix);
       PutObjectRequest.Builder condition =
           pointer.eTag() == null
@@ -65,6 +68,9 @@ final class S3Markers {
         return;
       }
     }
+    throw new IOException(
+        "cannot write %s: %d writes with If-Match were refused"
+            .formatted(bucket.location().toUri(prefix + POINTER_NAME), MAX_ATTEMPT_COUNT));
   }
 
   /** A listing stands in for a corrupt pointer until the next marker replaces it. */

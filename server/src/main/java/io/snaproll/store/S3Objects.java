@@ -31,7 +31,9 @@ final class S3Objects {
     this.bucket = bucket;
     directRequests =
         new S3DirectRequests(
-            bucket.traffic().getClient().serviceClientConfiguration().credentialsProvider(), delay);
+            bucket.traffic().getClient().serviceClientConfiguration().credentialsProvider(),
+            bucket.traffic().getAttempts(),
+            delay);
   }
 
   /** Returns null if {@code key} does not exist. */

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -173,11 +174,10 @@ final class S3Store implements ObjectStore {
     ObjectStore.super.checkConditionalWrites();
     String key = "tmp/probe-" + UUID.randomUUID();
     put(key, new byte[1]);
-    var request = PutObjectRequest.builder().ifMatch('"' + "0".repeat(32) + '"');
-    boolean isIgnored = bucket.putObject(key, request, new byte[2]);
+    String defect = findIfMatchDefect(key);
     delete(key);
-    if (isIgnored) {
-      throw new UnsupportedStoreException(locate("") + " ignores If-Match in a write");
+    if (defect != null) {
+      throw new UnsupportedStoreException(locate("") + " " + defect);
     }
   }
 
@@ -219,8 +219,31 @@ final class S3Store implements ObjectStore {
   }
 
   @Override
+  public long getBatchIntervalMillis() {
+    return bucket.traffic().getAttempts().getBatchIntervalMillis();
+  }
+
+  @Override
   public String locate(String key) {
     return bucket.location().toUri(key);
+  }
+
+  /** Returns null if the existing object {@code key} is replaced only with its own ETag. */
+  private @Nullable String findIfMatchDefect(String key) throws IOException {
+    byte[] content = new byte[2];
+    if (bucket.putObject(
+        key, PutObjectRequest.builder().ifMatch('"' + "0".repeat(32) + '"'), content)) {
+      return "ignores If-Match in a write";
+    }
+    S3Objects.StoredObject stored = objects.readObject(key);
+    if (stored == null || stored.eTag() == null) {
+      return "does not return an object that was just written, with its ETag";
+    }
+    // After a lost response, the retry is refused because of the first attempt.
+    return bucket.putObject(key, PutObjectRequest.builder().ifMatch(stored.eTag()), content)
+            || Arrays.equals(get(key), content)
+        ? null
+        : "refuses a write whose If-Match has the object's ETag";
   }
 
   /** Returns the middle of the second that a header names. */

@@ -27,6 +27,7 @@ final class S3Traffic {
 
   private final S3Client liveClient;
   private final Supplier<S3Client> backgroundClient;
+  private final S3Attempts attempts = new S3Attempts();
   private final LiveLatency latency = new LiveLatency(System::nanoTime);
   private final TransferPacer pacer = new TransferPacer(System::nanoTime, latency);
   private final HedgedRequests liveReads = new HedgedRequests(latency, pacer);
@@ -36,6 +37,10 @@ final class S3Traffic {
   S3Traffic(S3Client liveClient, Supplier<S3Client> backgroundClient) {
     this.liveClient = liveClient;
     this.backgroundClient = backgroundClient;
+  }
+
+  S3Attempts getAttempts() {
+    return attempts;
   }
 
   S3Client getClient() {

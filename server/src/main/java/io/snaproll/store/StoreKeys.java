@@ -49,7 +49,15 @@ public final class StoreKeys {
                   "\\w+"),
           Pattern.COMMENTS);
 
+  private static final List<String> DERIVED_PREFIXES =
+      List.of("changelog/", "index/", "checkpoints/", "rollups/");
+
   private StoreKeys() {}
+
+  /** Returns whether the object is regenerated from the events if it is lost. */
+  static boolean isDerived(String key) {
+    return DERIVED_PREFIXES.stream().anyMatch(key::startsWith);
+  }
 
   public static boolean isOwned(String key) {
     return KEY.matcher(key).matches();

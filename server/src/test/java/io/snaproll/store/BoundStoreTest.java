@@ -2,12 +2,18 @@ package io.snaproll.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.reflect.Reflection;
+import io.snaproll.cluster.LocalCluster;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,12 +51,7 @@ class BoundStoreTest {
   @ParameterizedTest
   @EnumSource
   void refusesACloneThatHasTheSameFingerprint(BoundStore.Latency latency) throws Throwable {
-    ObjectStore cloned =
-        Reflection.newProxy(
-            ObjectStore.class,
-            (_, method, arguments) ->
-                method.getName().equals("readFingerprint") ? "" : method.invoke(linked, arguments));
-    BoundStore store = new BoundStore(cloned, "config", latency);
+    BoundStore store = bindWithoutFingerprint(linked, latency);
     store.renewSentinel();
     copyObjects();
     store.renewSentinel();
@@ -73,14 +74,102 @@ class BoundStoreTest {
   void cleanupDeletesOnlyTheSentinelsThatWereNotRenewed() throws IOException {
     BoundStore running = ObjectStores.bind(linked, "config");
     ObjectStores.bind(linked, "config").renewSentinel();
-    for (int i = 0; i <= BoundStore.RENEWALS_PER_DELETION; i++) {
+    for (int i = 0; i < Sentinels.RETAINED_COUNT + Sentinels.RENEWALS_PER_DELETION; i++) {
       running.renewSentinel();
     }
-    assertThat(original.list(BoundStore.PREFIX)).hasSize(2);
+    assertThat(original.list(BoundStore.PREFIX)).hasSize(1 + Sentinels.RETAINED_COUNT);
 
     running.deleteOldObjects();
 
-    assertThat(running.list(BoundStore.PREFIX)).hasSize(1);
+    assertThat(running.list(BoundStore.PREFIX)).hasSize(Sentinels.RETAINED_COUNT);
+  }
+
+  @Test
+  void refusesACloneThatLacksTheSentinelOfAPeer() throws Throwable {
+    BoundStore store = bindWithoutFingerprint(linked, BoundStore.Latency.HIGH);
+    BoundStore peer = bindWithoutFingerprint(original, BoundStore.Latency.HIGH);
+    peer.setSentinelListener(key -> assertThat(store.adoptSentinel(key)).isTrue());
+    store.renewSentinel();
+    peer.renewSentinel();
+    copyObjects();
+    peer.renewSentinel();
+
+    assertRefusesCopy(store);
+  }
+
+  @Test
+  void keepsItsStoreAfterAPeerHasDeletedTheLastAnnouncedSentinel() throws Throwable {
+    BoundStore store = bindWithoutFingerprint(linked, BoundStore.Latency.HIGH);
+    BoundStore peer = bindWithoutFingerprint(original, BoundStore.Latency.HIGH);
+    List<String> keys = new ArrayList<>();
+    peer.setSentinelListener(keys::add);
+    peer.renewSentinel();
+    copyObjects();
+    for (int i = 0; i < 2 * Sentinels.RENEWALS_PER_DELETION; i++) {
+      peer.renewSentinel();
+    }
+    assertThat(store.adoptSentinel(keys.get(1))).isTrue();
+    assertThat(store.adoptSentinel(keys.get(0))).isFalse();
+    assertThat(original.get(keys.get(1))).isNull();
+
+    assertRefusesCopy(store);
+  }
+
+  @Test
+  void renewalsThatReachACloneDoNotMakeItPass() throws IOException {
+    AtomicBoolean failsReads = new AtomicBoolean();
+    ObjectStore unreadable =
+        new InterceptedStore(
+            linked,
+            (operation, _) -> {
+              if (failsReads.get() && operation.equals("get")) {
+                throw new IOException("injected");
+              }
+            });
+    BoundStore store = bindWithoutFingerprint(unreadable, BoundStore.Latency.HIGH);
+    copyObjects();
+    store.renewSentinel();
+    pointLinkAt("copy");
+    failsReads.set(true);
+    for (int i = 0; i < 2 * Sentinels.RETAINED_COUNT; i++) {
+      assertThatIOException().isThrownBy(store::renewSentinel);
+    }
+    failsReads.set(false);
+
+    assertThatIOException()
+        .isThrownBy(() -> store.list("data/"))
+        .withMessageContaining("no longer the store");
+  }
+
+  @Test
+  void derivedWritesStopSoonAfterTheyReachACopy() throws Exception {
+    BoundStore store = new BoundStore(linked, "config", BoundStore.Latency.HIGH);
+    copyObjects();
+    pointLinkAt("copy");
+
+    LocalCluster.waitUntil(
+        () -> catchThrowable(() -> store.put("rollups/a", CONTENT)) instanceof IOException,
+        Duration.ofSeconds(30));
+
+    assertThatIOException().isThrownBy(() -> store.put("rollups/b", CONTENT));
+    assertThat(copy.get("rollups/b")).isNull();
+  }
+
+  private static BoundStore bindWithoutFingerprint(ObjectStore store, BoundStore.Latency latency)
+      throws IOException {
+    ObjectStore cloned =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (_, method, arguments) -> {
+              try {
+                return method.getName().equals("readFingerprint")
+                    ? ""
+                    : method.invoke(store, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+    return new BoundStore(cloned, "config", latency);
   }
 
   /** Each operation is the first after the link changes, and works once the link is restored. */

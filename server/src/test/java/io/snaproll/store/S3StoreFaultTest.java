@@ -10,11 +10,14 @@ import static io.snaproll.store.S3Transfers.PART_BYTES;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.snaproll.runtime.SystemEnvironment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -82,6 +85,51 @@ class S3StoreFaultTest {
     bound.put("data/a", new byte[300_000]);
 
     assertThat(proxy.takeRequestLines()).hasSize(3);
+  }
+
+  @Test
+  void boundStoreDoesNotCheckForEachAttemptOfAWrite() throws IOException {
+    BoundStore bound = bindStore();
+    proxy.inject("^PUT", 4, respondWithError(500, "InternalError"));
+    proxy.takeRequestLines();
+
+    bound.put("data/a", new byte[1]);
+
+    assertThat(proxy.takeRequestLines())
+        .filteredOn(line -> line.startsWith("HEAD"))
+        .hasSizeBetween(1, 2);
+  }
+
+  @Test
+  void callersThatRepeatRefusedOperationsStayWithinTheBudget() throws IOException {
+    BoundStore bound = bindStore();
+    proxy.inject("", ALWAYS, respondWithError(503, "SlowDown"));
+    proxy.takeRequestLines();
+    long startNanos = System.nanoTime();
+    int callerCount = 30;
+
+    try (var callers = new ConcurrentRequests<Boolean>(callerCount)) {
+      for (int i = 0; i < callerCount; i++) {
+        callers.submit(
+            () -> {
+              while (!Thread.currentThread().isInterrupted()) {
+                assertThatIOException().isThrownBy(() -> bound.put("rollups/a", new byte[1]));
+              }
+              return true;
+            });
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
+    }
+
+    long requestCount = proxy.takeRequestLines().size();
+    long elapsedSeconds = 1 + TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
+    assertThat(requestCount)
+        .isBetween(
+            (long) callerCount,
+            callerCount
+                + FailureBudget.MAX_TOKEN_COUNT
+                + elapsedSeconds * S3Attempts.LIVE_FAILURES_PER_SECOND);
+    assertThat(bound.getBatchIntervalMillis()).isPositive();
   }
 
   @Test
@@ -415,6 +463,38 @@ class S3StoreFaultTest {
     assertThatIOException()
         .isThrownBy(store::checkConditionalWrites)
         .withMessageContaining("put-if-absent");
+  }
+
+  @Test
+  void startupCheckRefusesAServerThatRefusesAMatchingETag() {
+    proxy.inject("If-Match: \"", ALWAYS, respondWithError(412, "PreconditionFailed"));
+
+    assertThatThrownBy(store::checkConditionalWrites)
+        .isInstanceOf(UnsupportedStoreException.class)
+        .hasMessageContaining("If-Match has the object's ETag");
+  }
+
+  @Test
+  void startupCheckAcceptsALostResponseToAMatchingETag() throws IOException {
+    proxy.inject("If-Match: \"(?!0{32})", 1, LOST_RESPONSE);
+
+    store.checkConditionalWrites();
+
+    assertThat(peer.list("tmp/")).isEmpty();
+  }
+
+  @Test
+  void markerFailsIfItsPointerIsAlwaysRefused() throws IOException {
+    store.putMarker(formatMarker(1));
+    proxy.inject("If-Match", ALWAYS, respondWithError(412, "PreconditionFailed"));
+    proxy.takeRequestLines();
+
+    assertThatIOException()
+        .isThrownBy(() -> store.putMarker(formatMarker(2)))
+        .withMessageContaining("If-Match");
+    assertThat(proxy.takeRequestLines())
+        .filteredOn(line -> line.matches("PUT .*/boundary/last .*"))
+        .hasSize(S3Markers.MAX_ATTEMPT_COUNT);
   }
 
   @Test

@@ -85,7 +85,7 @@ public final class NodeProcess {
       if (lock.tryLock() == null) {
         throw new IOException("--data-dir " + options.dataDirectory() + " is in use by a node");
       }
-      serve(options, lake, registry, schedule, stopped);
+      serve(options, lake, store, registry, schedule, stopped);
     } catch (Throwable e) {
       stopped.completeExceptionally(e);
       throw e;
@@ -96,6 +96,7 @@ public final class NodeProcess {
   private static void serve(
       NodeOptions options,
       Lake lake,
+      BoundStore store,
       PrometheusRegistry registry,
       MaintenanceSchedule schedule,
       CompletableFuture<?> stopped)
@@ -147,6 +148,7 @@ public final class NodeProcess {
               rollupStorage,
               schedule);
       checkLakeIsWritable(node.getCluster(), writeCheck);
+      node.getCluster().shareSentinels(store);
       NodeMetrics metrics = new NodeMetrics(node, options.dataDirectory(), registry);
       ApiRouter router = new ApiRouter(node, metrics, security.authenticator());
       router.setCorsPolicy(listener.corsPolicy());
