@@ -4,7 +4,7 @@ import io.snaproll.schema.View;
 
 /** A shard has not applied the requested snapshot yet, or has released it or the view. */
 public final class SnapshotUnavailableException extends RuntimeException {
-  SnapshotUnavailableException(int shardId, long snapshotId, long newestSnapshotId) {
+  public SnapshotUnavailableException(int shardId, long snapshotId, long newestSnapshotId) {
     super(
         "snapshot=%d is not readable on shard_id=%d, whose newest snapshot is %d"
             .formatted(snapshotId, shardId, newestSnapshotId),

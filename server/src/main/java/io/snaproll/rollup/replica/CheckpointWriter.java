@@ -10,6 +10,7 @@ import io.snaproll.merge.ChangeFeed;
 import io.snaproll.rollup.LegacyCheckpoint;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.ShardEncoder;
+import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.segment.Segment;
 import io.snaproll.rollup.segment.SegmentReference;
 import io.snaproll.rollup.segment.SegmentWriter;
@@ -132,6 +133,10 @@ final class CheckpointWriter {
   Checkpoint writeChanges(Shard shard, long snapshotId, Retention retention) throws IOException {
     Checkpoint parent = findParent(shard, snapshotId);
     if (parent == null) {
+      // An eviction has written a later one, which this one would hide from earlier held snapshots.
+      if (snapshotId < shard.oldestSnapshotId()) {
+        throw new SnapshotUnavailableException(shard.shardId(), snapshotId, shard.snapshotId());
+      }
       return writeCells(shard, snapshotId);
     }
     long parentId = parent.snapshotId();

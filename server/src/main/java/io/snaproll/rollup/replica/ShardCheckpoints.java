@@ -64,16 +64,21 @@ final class ShardCheckpoints {
   }
 
   void listAllShards() throws IOException {
+    List<List<Long>> earlierIds = known.stream().map(ids -> List.copyOf(ids.keySet())).toList();
     Map<String, List<String>> keysByPrefix =
         SnapshotKeys.list(lake.store(), PREFIX).stream()
             .collect(Collectors.groupingBy(key -> key.substring(0, key.lastIndexOf('/') + 1)));
     for (int shardId = 0; shardId < known.size(); shardId++) {
-      recordListing(shardId, keysByPrefix.getOrDefault(getPrefix(shardId), List.of()));
+      recordListing(
+          shardId,
+          earlierIds.get(shardId),
+          keysByPrefix.getOrDefault(getPrefix(shardId), List.of()));
     }
   }
 
   void listShard(int shardId) throws IOException {
-    recordListing(shardId, SnapshotKeys.list(lake.store(), getPrefix(shardId)));
+    List<Long> earlierIds = List.copyOf(getIds(shardId));
+    recordListing(shardId, earlierIds, SnapshotKeys.list(lake.store(), getPrefix(shardId)));
   }
 
   /** Returns a live view of the snapshot ids that have a checkpoint, which include 0. */
@@ -267,10 +272,14 @@ final class ShardCheckpoints {
     return new Stored(checkpoint, null);
   }
 
-  private void recordListing(int shardId, List<String> keys) {
+  /**
+   * A listing shows a deletion only for {@code earlierIds}, which were known when it began. Another
+   * thread may since have written the checkpoint from which the next one must continue.
+   */
+  private void recordListing(int shardId, List<Long> earlierIds, List<String> keys) {
     Set<Long> ids = keys.stream().map(SnapshotKeys::parse).collect(Collectors.toSet());
     ids.forEach(id -> known.get(shardId).putIfAbsent(id, Optional.empty()));
-    getIds(shardId).removeIf(id -> id != 0 && !ids.contains(id));
+    earlierIds.stream().filter(id -> id != 0 && !ids.contains(id)).forEach(getIds(shardId)::remove);
   }
 
   private static String getPrefix(int shardId) {

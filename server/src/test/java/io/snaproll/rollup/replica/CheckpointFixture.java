@@ -22,9 +22,12 @@ import java.lang.foreign.Arena;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.function.Executable;
 
 /** One node's checkpoints of the shards of a {@link RollupFixture}, in a lake of their own. */
 public final class CheckpointFixture {
@@ -41,6 +44,7 @@ public final class CheckpointFixture {
   private final Path directory;
   private Traffic traffic = new Traffic(0, 0, 0);
   private long nextNonce;
+  private final Queue<Executable> listingActions = new ArrayDeque<>();
 
   public CheckpointFixture(RollupFixture rollups, Path directory) throws IOException {
     this.rollups = rollups;
@@ -158,6 +162,11 @@ public final class CheckpointFixture {
     return archived.readRows(text, snapshotId);
   }
 
+  /** Runs {@code action} between the next listing and its return, as another thread could. */
+  void runAfterNextListing(Executable action) {
+    listingActions.add(action);
+  }
+
   /** Returns the traffic since the last call. */
   public Traffic takeTraffic() {
     Traffic result = traffic;
@@ -191,6 +200,9 @@ public final class CheckpointFixture {
                     traffic.requestCount + 1,
                     traffic.readBytes + countBytes(result),
                     traffic.writtenBytes + countBytes(arguments[arguments.length - 1]));
+            if (method.getName().equals("list") && !listingActions.isEmpty()) {
+              listingActions.remove().execute();
+            }
             return result;
           } catch (InvocationTargetException e) {
             throw e.getCause();

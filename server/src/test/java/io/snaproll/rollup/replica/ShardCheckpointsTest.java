@@ -85,6 +85,45 @@ class ShardCheckpointsTest {
   }
 
   @Test
+  void pinsCostWhatChangedAfterAListingThatOverlappedAnEviction() throws IOException {
+    fixture.writeCheckpoints(commitHistory(), 1);
+    long fullBytes = fixture.takeTraffic().writtenBytes();
+    fixture.runAfterNextListing(
+        () -> {
+          long evictedId = commitAmendments(1);
+          fixture.writeCheckpoints(evictedId, evictedId);
+          fixture.evictShards(evictedId, 0);
+        });
+    fixture.checkpoints.listAllShards();
+    long[] pinnedIds = LongStream.range(0, 20).map(_ -> commitAmendments(1)).toArray();
+    long lastId = commitAmendments(1);
+
+    fixture.writeCheckpoints(lastId, lastId, pinnedIds);
+    for (Shard shard : rollups.shards) {
+      assertThat(fixture.writer.coverHolds(shard, createRetention(lastId, pinnedIds))).isEmpty();
+    }
+
+    assertThat(fixture.takeTraffic().writtenBytes()).isLessThan(fullBytes / 10);
+    for (long id : pinnedIds) {
+      assertArchivedTotal(id);
+    }
+  }
+
+  @Test
+  void checkpointOfAPinThatAnEvictionHasPassedHidesNoEarlierPin() throws IOException {
+    fixture.writeCheckpoints(commitHistory(), 1);
+    long[] pinnedIds = LongStream.range(0, 5).map(_ -> commitAmendments(1)).toArray();
+    long evictedId = commitAmendments(1);
+    fixture.writeCheckpoints(evictedId, evictedId, pinnedIds);
+    fixture.evictShards(evictedId, Long.MAX_VALUE, pinnedIds);
+
+    assertThatThrownBy(() -> fixture.writeCheckpoints(pinnedIds[4], evictedId, pinnedIds))
+        .isInstanceOf(SnapshotUnavailableException.class);
+
+    assertThat(fixture.checkpoints.isCovered(0, pinnedIds[0])).isTrue();
+  }
+
+  @Test
   void emptyShardWritesNoCheckpointOfASnapshotBeforeItsRestore() {
     long snapshotId = commitAmendments(1);
     Shard restored =
