@@ -94,7 +94,7 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: Packing or cleanup keeps failing, so the lake grows. The failing node's log names the job.
+          summary: A background job keeps failing, so the lake, the disk or the next restart grows. The failing node's log names the job.
       - alert: SnaprollManyStaleEvents
         # Each of up to two replicas counts a stale event.
         expr: |

@@ -207,7 +207,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: snaproll, severity: warning}
             exp_annotations:
-              summary: Packing or cleanup keeps failing, so the lake grows. The failing node's log names the job.
+              summary: A background job keeps failing, so the lake, the disk or the next restart grows. The failing node's log names the job.
 
   # 9% and then 12%, on three merge nodes.
   - interval: 1m

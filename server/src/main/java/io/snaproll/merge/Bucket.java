@@ -229,6 +229,7 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
 
   private void handleIndexFailure(@Nullable IOException failure) {
     if (failure != null) {
+      context.cluster().environment().recordJobFailure();
       LOG.atWarn()
           .addKeyValue("bucket_id", bucketId)
           .addKeyValue("error", failure)

@@ -27,6 +27,13 @@ public interface Environment {
     return Path.of(System.getProperty("java.io.tmpdir"));
   }
 
+  /** Counts a failure of work that will be repeated, and that no client is told of. */
+  default void recordJobFailure() {}
+
+  default long getJobFailureCount() {
+    return 0;
+  }
+
   long nextRandomLong();
 
   /** Returns the number of processors that CPU-bound work may use. */

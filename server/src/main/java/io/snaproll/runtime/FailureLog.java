@@ -4,7 +4,7 @@ import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reports failures that will be retried, at most one in each interval. Thread-safe. */
+/** Counts failures that will be retried, and logs at most one in each interval. Thread-safe. */
 public final class FailureLog {
   private static final Logger LOG = LoggerFactory.getLogger(FailureLog.class);
   private static final long INTERVAL_MILLIS = 10_000;
@@ -17,6 +17,7 @@ public final class FailureLog {
   }
 
   public synchronized void report(String operation, IOException failure) {
+    environment.recordJobFailure();
     if (environment.monotonicMillis() >= nextReportMillis) {
       nextReportMillis = environment.monotonicMillis() + INTERVAL_MILLIS;
       LOG.atWarn().addKeyValue("error", failure).log("Cannot {}", operation);

@@ -15,6 +15,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
       MaintenanceThread.createProcessBudget(
           Policy.createForScans(processorCount()), processorCount());
   private final @Nullable Path temporaryDirectory;
+  private final LongAdder jobFailureCount = new LongAdder();
   private volatile boolean closed;
 
   /** Creates an environment that passes any exception of a task to {@code failureHandler}. */
@@ -43,6 +45,16 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     this.failureHandler = failureHandler;
     timer = Executors.newSingleThreadScheduledExecutor(createThreadFactory("timer"));
     executors.add(timer);
+  }
+
+  @Override
+  public void recordJobFailure() {
+    jobFailureCount.increment();
+  }
+
+  @Override
+  public long getJobFailureCount() {
+    return jobFailureCount.sum();
   }
 
   @Override

@@ -56,8 +56,8 @@ public final class NodeMetrics {
     addGauge("ready", "1 while the node is ready", () -> node.isReady() ? 1 : 0);
     addCounter(
         "maintenance_failures",
-        "Runs of a maintenance job that failed on this node",
-        node.getMaintenance()::getFailureCount);
+        "Runs of any background job that failed on this node",
+        cluster.environment()::getJobFailureCount);
     addGauge(
         "memory_reserved_bytes",
         "Heap that is reserved from the memory account",

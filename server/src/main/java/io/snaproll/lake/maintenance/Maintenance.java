@@ -14,7 +14,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +45,6 @@ public final class Maintenance {
   private final Eraser.BucketCounter bucketCounter;
   private final Eraser.RollupSearch rollupSearch;
   private final Eraser.CursorSearch cursorSearch;
-  private final LongAdder failureCount = new LongAdder();
 
   /**
    * An {@code intervalMillis} below the default lowers the thresholds of work in proportion, and
@@ -133,11 +131,6 @@ public final class Maintenance {
     };
   }
 
-  /** Returns how many runs of a job the store has failed in this process. */
-  public long getFailureCount() {
-    return failureCount.sum();
-  }
-
   private Executor createExecutor(String jobName) {
     return environment.createMaintenanceExecutor("maintenance-" + jobName, 1);
   }
@@ -205,7 +198,7 @@ public final class Maintenance {
             .filter(IOException.class::isInstance)
             .findFirst()
             .orElseThrow(() -> new IllegalStateException("job " + jobName + " failed", failure));
-    failureCount.increment();
+    environment.recordJobFailure();
     LOG.atWarn()
         .addKeyValue("job", jobName)
         .addKeyValue("error", cause)

@@ -62,6 +62,7 @@ record ListenerSecurity(
               LOG.info("New connections get the renewed TLS certificate");
             }
           } catch (IOException e) {
+            environment.recordJobFailure();
             LOG.atWarn()
                 .addKeyValue("error", e.getMessage())
                 .log("Keeping the previous TLS certificate");

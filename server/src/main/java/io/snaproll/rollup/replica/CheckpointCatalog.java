@@ -146,6 +146,7 @@ public final class CheckpointCatalog {
           ? null
           : factory.createShard(checkpoint, segments.openShared(checkpoint));
     } catch (IOException | MissingExtentException e) {
+      cluster.environment().recordJobFailure();
       LOG.atWarn()
           .addKeyValue("shard_id", shardId)
           .addKeyValue("snapshot_id", snapshotId)

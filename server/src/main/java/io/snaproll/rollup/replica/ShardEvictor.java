@@ -258,6 +258,7 @@ final class ShardEvictor {
           .addKeyValue("shard_id", shard.shardId())
           .log("The replay of an eviction has ended");
     } catch (IOException | SnapshotUnavailableException e) {
+      environment.recordJobFailure();
       LOG.atWarn()
           .addKeyValue("shard_id", shard.shardId())
           .addKeyValue("error", e)

@@ -340,6 +340,7 @@ public final class ShardReplay {
     replacements.removeIf(shard -> shard.snapshotId() == snapshotId);
     for (SnapshotSpill spill : spills) {
       if (spill.getFailure() != null) {
+        context.cluster().environment().recordJobFailure();
         LOG.atWarn()
             .addKeyValue("snapshot_id", snapshotId + 1)
             .addKeyValue("error", spill.getFailure())
@@ -401,6 +402,7 @@ public final class ShardReplay {
                       }
                     });
           } catch (IOException e) {
+            context.cluster().environment().recordJobFailure();
             LOG.atWarn().addKeyValue("error", e).log("Cannot list the shard checkpoints");
           }
           executor.execute(

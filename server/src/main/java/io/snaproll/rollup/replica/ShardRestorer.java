@@ -82,6 +82,7 @@ final class ShardRestorer {
                 });
           } catch (IOException e) {
             cluster.peers().setLoadingShards(false);
+            cluster.environment().recordJobFailure();
             LOG.atWarn().addKeyValue("error", e).log("Cannot list the shard checkpoints");
             callback.accept(List.of());
           }
