@@ -1,6 +1,6 @@
 package io.snaproll.schema;
 
-import io.snaproll.schema.ViewStatement.Output;
+import io.snaproll.schema.QuerySyntax.Output;
 import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Call;
 import io.snaproll.schema.syntax.Expression.Name;
@@ -77,7 +77,7 @@ final class AggregationCompiler {
   private void addMeasure(Output output, Call call, @Nullable Expression condition) {
     String name = addOutputName(output);
     boolean isCount = call.operator() == Operator.COUNT;
-    Expression node = call.operands().isEmpty() ? ViewStatement.TRUE : call.getOperand(0);
+    Expression node = call.operands().isEmpty() ? Expressions.TRUE : call.getOperand(0);
     TypedExpression argument = isCount ? compiler.compileValue(node) : compiler.compileNumber(node);
     if (condition != null) {
       List<Expression> operands = List.of(condition, node, new Expression.NullLiteral());
@@ -97,7 +97,9 @@ final class AggregationCompiler {
             : ColumnType.decimal(TypeRules.MAX_PRECISION, argument.type().scale());
     int sumIndex = addAccumulator(argument);
     int nonNullCountIndex = argument.nullable() ? addAccumulator(Logic.isNotNull(argument)) : -1;
-    measures.add(new Measure(name, type, Measure.Rule.SUM, sumIndex, nonNullCountIndex, false));
+    boolean countsRows = Formula.isZeroOrOne(argument.formula());
+    measures.add(
+        new Measure(name, type, Measure.Rule.SUM, sumIndex, nonNullCountIndex, countsRows));
   }
 
   /** Returns the new accumulator's index; index 0 is the implicit row count. */

@@ -21,6 +21,14 @@ public final class DdlLimits {
   static final int MAX_DEPTH = 200;
   static final int MAX_OPERATION_COUNT = 200_000;
 
+  /** Of a view, with those of its subqueries and of the views that it reads, for each use. */
+  private static final int MAX_TABLE_USE_COUNT = 32;
+
+  private static final int MAX_RELATION_COUNT = 500;
+
+  /** That of PostgreSQL. */
+  private static final int MAX_OUTPUT_COUNT = 1_664;
+
   /** The operand is evaluated twice, but DuckDB takes minutes to plan 15 nested BETWEENs. */
   private static final int REPEAT_WEIGHT = 8;
 
@@ -189,6 +197,39 @@ public final class DdlLimits {
         .flatMap(sql -> Lexer.split(sql).stream())
         .mapToLong(statement -> statement.tokens().size())
         .sum();
+  }
+
+  /** Returns {@code relation}. Its inputs have passed, so the check is quick. */
+  static Relation checkRelation(Relation relation) {
+    checkRelationCount(countRelations(relation));
+    requireAtMost(
+        relation.streamTables().count(),
+        MAX_TABLE_USE_COUNT,
+        "tables in a view, with each use in its subqueries and in the views that it reads");
+    return relation;
+  }
+
+  static void checkRelationCount(int relationCount) {
+    requireAtMost(
+        relationCount,
+        MAX_RELATION_COUNT,
+        "tables, joins and subqueries in a view, with those of the views that it reads");
+  }
+
+  static void checkOutputCount(int outputCount) {
+    requireAtMost(outputCount, MAX_OUTPUT_COUNT, "columns from * in a SELECT list");
+  }
+
+  /** Subqueries, unions and aggregates can repeat an expression in a plan. */
+  static void checkPlanSize(long operationCount) {
+    requireAtMost(
+        operationCount,
+        MAX_OPERATION_COUNT,
+        "operations in the plan of a view; simplify its expressions");
+  }
+
+  private static int countRelations(Relation relation) {
+    return 1 + relation.inputs().stream().mapToInt(DdlLimits::countRelations).sum();
   }
 
   static void checkScript(String ddl, int statementCount) {

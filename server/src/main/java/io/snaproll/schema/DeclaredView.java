@@ -1,6 +1,8 @@
 package io.snaproll.schema;
 
+import com.google.common.base.Suppliers;
 import java.lang.ref.WeakReference;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -9,33 +11,84 @@ import org.jspecify.annotations.Nullable;
  * nothing refers to the previous instance, so no two instances coexist. Thread-safe.
  */
 final class DeclaredView {
-  private final String name;
-  private final @Nullable ViewPlan plan;
-  private final Supplier<View> compiler;
-  private WeakReference<View> reference = new WeakReference<>(null);
+  /** A value that is computed again once nothing else refers to it. */
+  private static final class WeakValue<T> {
+    private final Supplier<T> supplier;
+    private WeakReference<T> reference = new WeakReference<>(null);
 
-  DeclaredView(String name, @Nullable ViewPlan plan, Supplier<View> compiler) {
-    this.plan = plan;
+    WeakValue(Supplier<T> supplier) {
+      this.supplier = supplier;
+    }
+
+    synchronized T get() {
+      T value = reference.get();
+      if (value == null) {
+        value = supplier.get();
+        reference = new WeakReference<>(value);
+      }
+      return value;
+    }
+  }
+
+  private final String name;
+  private final int ddlVersion;
+  private final @Nullable ViewPlan plan;
+  private final ViewInputs inputs;
+  private final WeakValue<ViewDeclaration> declaration;
+  private final WeakValue<View> view;
+
+  /** {@code compiler} receives the view's declaration, which it need not compute. */
+  DeclaredView(
+      String name,
+      int ddlVersion,
+      @Nullable ViewPlan plan,
+      ViewInputs inputs,
+      Supplier<ViewDeclaration> binder,
+      Function<Supplier<ViewDeclaration>, View> compiler) {
     this.name = name;
-    this.compiler = compiler;
+    this.ddlVersion = ddlVersion;
+    this.plan = plan;
+    this.inputs = inputs;
+    WeakValue<ViewDeclaration> weakDeclaration = new WeakValue<>(binder);
+    declaration = weakDeclaration;
+    view =
+        new WeakValue<>(
+            () ->
+                compiler.apply(
+                    Suppliers.memoize(() -> CompilerThread.runCompiler(weakDeclaration::get))));
   }
 
   String name() {
     return name;
   }
 
-  /** Returns null for a view of one table, which leaves a planner no choice. */
+  int ddlVersion() {
+    return ddlVersion;
+  }
+
+  /** Returns null for a view that only sums one table. */
   @Nullable ViewPlan findPlan() {
     return plan;
   }
 
-  synchronized View compileView() {
-    View view = reference.get();
-    if (view == null) {
-      view = compiler.get();
-      reference = new WeakReference<>(view);
-    }
-    return view;
+  ViewInputs inputs() {
+    return inputs;
+  }
+
+  /** Needs the stack of a {@link CompilerThread}. */
+  ViewDeclaration bindDeclaration() {
+    return declaration.get();
+  }
+
+  /** Returns whether this view's query names {@code other}. */
+  boolean readsView(DeclaredView other) {
+    return inputs.views().contains(other)
+        && bindDeclaration().parents().stream()
+            .anyMatch(parent -> parent.name().equals(other.name));
+  }
+
+  View compileView() {
+    return view.get();
   }
 
   @Override

@@ -10,9 +10,6 @@ import java.util.List;
  * an event nor fails the backfill of a view.
  */
 final class Division {
-  /** Every unscaled value of 64 bits has this many digits at most. */
-  private static final int LONG_PRECISION = 19;
-
   private Division() {}
 
   /**
@@ -50,7 +47,7 @@ final class Division {
       throw new SchemaException(
           "%s has %d fraction digits; expected 0 to %d".formatted(source.sql(), scale, maxScale));
     }
-    ColumnType type = ColumnType.decimal(LONG_PRECISION, (int) scale);
+    ColumnType type = TypeRules.createWideDecimal((int) scale);
     return createQuotient(dividend, divisor, type, rounding, source);
   }
 

@@ -39,7 +39,11 @@ final class ExpressionCompiler {
               Operator.COALESCE,
               Operator.DATE_TRUNC,
               Operator.COUNT,
-              Operator.SUM));
+              Operator.COUNT_DISTINCT,
+              Operator.SUM,
+              Operator.AVG,
+              Operator.MIN,
+              Operator.MAX));
 
   final CharPadding padding;
   final Scope scope;
@@ -115,8 +119,10 @@ final class ExpressionCompiler {
       Expression node, Predicate<ColumnType> accepts, String expectedType) {
     TypedExpression expression = compileValue(node);
     if (!accepts.test(expression.type())) {
+      CharSequence sql =
+          node instanceof Expression.Slot(int i) ? scope.getDeclaredName(i) : node.getSource();
       throw new SchemaException(
-          node.getSource() + " has type " + expression.type() + "; expected " + expectedType);
+          sql + " has type " + expression.type() + "; expected " + expectedType);
     }
     return expression;
   }
@@ -168,6 +174,8 @@ final class ExpressionCompiler {
               CaseMapping.LOWER.apply(Literals.readString(last)));
       case UPPER -> TextFunctions.mapCase(compileText(first), CaseMapping.UPPER);
       case LOWER -> TextFunctions.mapCase(compileText(first), CaseMapping.LOWER);
+      case TRIM_PADDING -> TextFunctions.trimPadding(compileText(first));
+      case CONVERT_UNIT, SCALE_AMOUNT -> compileScaling(call, source);
       case NEGATE -> Arithmetic.negate(compileNumber(first), source.get());
       case ADD, SUBTRACT -> compileSum(first, call.operator(), last, source);
       case MULTIPLY -> Arithmetic.multiply(compileNumber(first), compileNumber(last), source.get());
@@ -194,6 +202,17 @@ final class ExpressionCompiler {
       case DATE_TRUNC -> TimeBuckets.truncate(Literals.readString(first), compileTime(last));
       default -> throw createUnsupportedError(call);
     };
+  }
+
+  /** Multiplies as numerics, whatever the types. A third argument names the product's unit. */
+  private TypedExpression compileScaling(Call call, Supplier<SqlFragment> source) {
+    TypedExpression amount = compileNumber(call.getOperand(0));
+    TypedExpression factor = compileNumber(call.getOperand(1));
+    if (call.operator() == Operator.CONVERT_UNIT) {
+      var _ = compileText(call.getOperand(2));
+    }
+    ColumnType type = TypeRules.createWideDecimal(amount.type().scale());
+    return Arithmetic.multiply(Arithmetic.coerce(amount, type, source.get()), factor, source.get());
   }
 
   private TypedExpression compileZoneConversion(
@@ -254,7 +273,7 @@ final class ExpressionCompiler {
         : Arithmetic.subtract(compileNumber(left), compileNumber(right), source.get());
   }
 
-  private static boolean isInterval(Expression node) {
+  static boolean isInterval(Expression node) {
     return node.isCallOf(Operator.CAST)
         && ((Call) node).getOperand(1).equals(new TypeName("interval", List.of(), false));
   }
@@ -305,8 +324,17 @@ final class ExpressionCompiler {
 
   private TypedExpression compileCast(
       Expression node, TypeName typeName, Supplier<SqlFragment> source) {
+    if (node instanceof NullLiteral) {
+      return TypedExpression.ofNull(
+          typeName.equals(new TypeName("timestamp", List.of(), false))
+              ? ColumnType.TIMESTAMP
+              : TypeRules.resolveType(typeName));
+    }
     ColumnType type = TypeRules.resolveType(typeName);
     TypedExpression operand = compileValue(node);
+    if (type.isVarchar() && operand.literal() instanceof String) {
+      return Logic.coalesce(List.of(operand), source.get());
+    }
     if (type.isTemporal() && operand.literal() instanceof String text) {
       return Literals.parse(type, text);
     }
@@ -329,8 +357,8 @@ final class ExpressionCompiler {
   private static SchemaException createUnsupportedError(Expression node) {
     return new SchemaException(
         node.getSource()
-            + " is not supported; an expression depends on its row alone, and a measure is one SUM"
-            + " or COUNT");
+            + " is not supported here; an expression depends on its row alone, and an aggregate"
+            + " belongs in SELECT or HAVING, outside any other");
   }
 
   private SqlFragment describe(CharSequence sql, int firstReference) {

@@ -16,6 +16,18 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Formula {
   ColumnType type();
 
+  /** Returns whether a sum of {@code formula} counts rows, like that of a CASE of 1 and 0. */
+  static boolean isZeroOrOne(Formula formula) {
+    return switch (formula) {
+      case Constant(ColumnType type, Object value) ->
+          type.isInteger() && (value == null || value.equals(0L) || value.equals(1L));
+      case Choice choice ->
+          isZeroOrOne(choice.elseValue())
+              && choice.values().stream().allMatch(Formula::isZeroOrOne);
+      default -> false;
+    };
+  }
+
   /** A column of the view's table. */
   record ColumnValue(ColumnType type, String name) implements Formula {}
 

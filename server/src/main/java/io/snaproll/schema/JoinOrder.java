@@ -1,145 +1,88 @@
 package io.snaproll.schema;
 
+import io.snaproll.schema.ViewPlan.Field;
 import io.snaproll.schema.syntax.Expression;
-import io.snaproll.schema.syntax.Expression.Call;
-import io.snaproll.schema.syntax.Expression.Slot;
-import io.snaproll.schema.syntax.Operator;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
 
 /**
- * Orders the tables of a view so that no join multiplies rows. At each step, the rows so far belong
- * to distinct rows of some <em>root</em> tables. The join's keys must determine the primary key of
- * the new table, which keeps those roots, or that of a root, which makes the new table one. So no
- * result has more rows than the largest table. One thread uses it.
+ * Orders the inputs of inner joins so that as few joins as possible multiply rows. From each first
+ * input it takes the cheapest next one in turn; among equal orders it prefers that of FROM.
  */
 final class JoinOrder {
-  /** Joins one table to those of the earlier steps; the first step has no keys. */
-  record Step(
-      int inputIndex,
-      List<Expression> keyConditions,
-      List<Expression> leftKeys,
-      List<Expression> rightKeys) {}
+  /** By ascending cost. The first two keep a result within the size of its larger input. */
+  private enum Step {
+    LOOKUP(0),
+    EXPANSION(0),
+    MANY_TO_MANY(1),
+    CROSS(Long.SIZE);
 
-  private final ViewStatement statement;
-  private final JoinExpressions expressions;
-  private final List<Call> equalities;
+    private final int penalty;
 
-  /** Pairs of masks, of the joined tables and of their roots, that lead to no order. */
-  private final Set<List<Integer>> failedStates = new HashSet<>();
-
-  JoinOrder(ViewStatement statement, JoinExpressions expressions, List<Expression> conditions) {
-    this.statement = statement;
-    this.expressions = expressions;
-    equalities =
-        conditions.stream()
-            .filter(condition -> condition.isCallOf(Operator.EQUAL))
-            .map(Call.class::cast)
-            .toList();
+    Step(int penalty) {
+      this.penalty = penalty;
+    }
   }
 
-  /** Prefers the order of FROM. */
-  List<Step> chooseSteps() {
-    for (int inputIndex = 0; inputIndex < statement.tables().size(); inputIndex++) {
-      List<Step> steps = findRemainingSteps(1 << inputIndex, 1 << inputIndex);
-      if (steps != null) {
-        steps.addFirst(new Step(inputIndex, List.of(), List.of(), List.of()));
-        return steps;
+  private final JoinGraph graph;
+  private final List<Field> fields;
+  private final List<Expression> conditions;
+
+  /** {@code conditions} are all that the rows of the join must pass. */
+  JoinOrder(JoinGraph graph, List<Field> fields, List<Expression> conditions) {
+    this.graph = graph;
+    this.fields = fields;
+    this.conditions = conditions;
+  }
+
+  List<Integer> chooseInputIndexes() {
+    List<Integer> bestOrder = List.of();
+    int bestPenalty = Integer.MAX_VALUE;
+    for (int firstIndex = 0; firstIndex < graph.inputs.size() && bestPenalty > 0; firstIndex++) {
+      List<Integer> order = new ArrayList<>(List.of(firstIndex));
+      int penalty = completeOrder(order);
+      if (penalty < bestPenalty) {
+        bestOrder = order;
+        bestPenalty = penalty;
       }
     }
-    throw new SchemaException(
-        "a many-to-many or cross join is not supported; join each table with = on all columns of"
-            + " its own or of the other side's primary key. Compared values must have one scale,"
-            + " and be CHAR(n) on both sides or on neither");
+    return bestOrder;
   }
 
-  private @Nullable List<Step> findRemainingSteps(int joinedMask, int rootMask) {
-    int inputCount = statement.tables().size();
-    if (Integer.bitCount(joinedMask) == inputCount) {
-      return new ArrayList<>();
-    }
-    if (!failedStates.add(List.of(joinedMask, rootMask))) {
-      return null;
-    }
-    for (int inputIndex = 0; inputIndex < inputCount; inputIndex++) {
-      if ((joinedMask & (1 << inputIndex)) == 0) {
-        Step step = createStep(joinedMask, inputIndex);
-        int newRootMask = step.leftKeys().isEmpty() ? 0 : findRoots(step, joinedMask, rootMask);
-        List<Step> steps =
-            newRootMask == 0
-                ? null
-                : findRemainingSteps(joinedMask | (1 << inputIndex), newRootMask);
-        if (steps != null) {
-          steps.addFirst(step);
-          return steps;
+  /** Appends the other inputs to the first, and returns the sum of their penalties. */
+  private int completeOrder(List<Integer> order) {
+    int penalty = 0;
+    for (long mask = 1L << order.getFirst(); mask != graph.getFullMask(); ) {
+      TreeMap<Step, Integer> candidates = new TreeMap<>();
+      for (int i = 0; i < graph.inputs.size() && !candidates.containsKey(Step.LOOKUP); i++) {
+        if ((mask & (1L << i)) == 0) {
+          candidates.putIfAbsent(classifyStep(mask, 1L << i), i);
         }
       }
+      penalty += candidates.firstKey().penalty;
+      order.add(candidates.firstEntry().getValue());
+      mask |= 1L << order.getLast();
     }
-    return null;
+    return penalty;
   }
 
-  private Step createStep(int joinedMask, int inputIndex) {
-    Step step = new Step(inputIndex, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-    for (Call equality : equalities) {
-      for (List<Expression> pair : List.of(equality.operands(), equality.operands().reversed())) {
-        int leftMask = expressions.findInputMask(pair.getFirst());
-        if (leftMask != 0
-            && (leftMask & ~joinedMask) == 0
-            && expressions.findInputMask(pair.getLast()) == 1 << inputIndex
-            && expressions.haveSameRepresentation(pair.getFirst(), pair.getLast())) {
-          step.keyConditions().add(equality);
-          step.leftKeys().add(pair.getFirst());
-          step.rightKeys().add(pair.getLast());
-        }
+  private Step classifyStep(long leftMask, long rightMask) {
+    List<Expression> leftKeys = new ArrayList<>();
+    List<Expression> rightKeys = new ArrayList<>();
+    for (Expression condition : conditions) {
+      List<Expression> pair = JoinPlanner.findKeyPair(graph, condition, leftMask, rightMask);
+      if (pair != null) {
+        leftKeys.add(pair.getFirst());
+        rightKeys.add(pair.getLast());
       }
     }
-    return step;
-  }
-
-  /** Returns the mask of the roots after {@code step}, which is 0 if it multiplies rows. */
-  private int findRoots(Step step, int joinedMask, int rootMask) {
-    int inputMask = 1 << step.inputIndex();
-    return (determinesRow(step.rightKeys(), inputMask, inputMask) ? rootMask : 0)
-        | (determinesRow(step.leftKeys(), joinedMask, rootMask) ? inputMask : 0);
-  }
-
-  /** Returns whether {@code keys} identify one row of the join of {@code joinedMask}. */
-  private boolean determinesRow(List<Expression> keys, int joinedMask, int rootMask) {
-    Set<Expression> fixedValues = listFixedValues(keys, joinedMask);
-    for (int inputIndex = 0; inputIndex < statement.tables().size(); inputIndex++) {
-      int offset = statement.scope().getOffset(inputIndex);
-      if ((rootMask & (1 << inputIndex)) != 0
-          && statement.tables().get(inputIndex).table().keyColumnIndexes().stream()
-              .allMatch(index -> fixedValues.contains(new Slot(offset + index)))) {
-        return true;
-      }
+    if (Uniqueness.isUnique(graph, fields, rightMask, rightKeys, conditions)) {
+      return Step.LOOKUP;
     }
-    return false;
-  }
-
-  /** Returns {@code keys}, and whatever the joined tables equate with them or with a constant. */
-  private Set<Expression> listFixedValues(List<Expression> keys, int joinedMask) {
-    Set<Expression> fixedValues = new HashSet<>(keys);
-    for (int previousCount = -1; previousCount < fixedValues.size(); ) {
-      previousCount = fixedValues.size();
-      for (Call equality : equalities) {
-        Expression left = equality.getOperand(0);
-        Expression right = equality.getOperand(1);
-        if ((expressions.findInputMask(equality) & ~joinedMask) != 0
-            || (fixedValues.contains(left) && fixedValues.contains(right))) {
-          continue;
-        }
-        if (expressions.findInputMask(left) == 0
-            || expressions.findInputMask(right) == 0
-            || ((fixedValues.contains(left) || fixedValues.contains(right))
-                && expressions.haveSameRepresentation(left, right))) {
-          fixedValues.addAll(equality.operands());
-        }
-      }
+    if (Uniqueness.isUnique(graph, fields, leftMask, leftKeys, conditions)) {
+      return Step.EXPANSION;
     }
-    return fixedValues;
+    return leftKeys.isEmpty() ? Step.CROSS : Step.MANY_TO_MANY;
   }
 }

@@ -1,227 +1,293 @@
 package io.snaproll.schema;
 
-import io.snaproll.schema.JoinOrder.Step;
+import io.snaproll.schema.ArrangementPool.Draft;
+import io.snaproll.schema.ArrangementPool.Placement;
+import io.snaproll.schema.Relation.Term;
+import io.snaproll.schema.ViewPlan.Field;
+import io.snaproll.schema.ViewPlan.JoinType;
 import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Call;
+import io.snaproll.schema.syntax.Expression.NullLiteral;
+import io.snaproll.schema.syntax.Expression.NumberLiteral;
 import io.snaproll.schema.syntax.Expression.Slot;
 import io.snaproll.schema.syntax.Operator;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntSupplier;
-import java.util.stream.IntStream;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Plans a valid view over several tables as a chain of joins. Each condition and each largest
- * subexpression is evaluated as early as its tables allow, so an arrangement has only the rows and
- * the values that the rest of the plan needs. One thread uses it.
+ * Plans one join of two inputs. It divides the conditions into keys, filters of one side and the
+ * rest, and evaluates each largest subexpression of one side before the join, unless the join pads
+ * that side with NULLs. One thread uses it, once.
  */
 final class JoinPlanner {
-  /** Rows of {@code source} that pass {@code filter}, and expressions over them. */
-  private record Relation(ViewPlan.Source source, Expression filter, List<Expression> values) {}
+  private static final long LEFT_MASK = 1;
+  private static final long RIGHT_MASK = 2;
 
-  private final ViewStatement statement;
-  private final JoinExpressions expressions;
-  private final IntSupplier arrangementIds;
-  private final ExpressionCompiler compiler;
-  private final List<ViewPlan.Arrangement> arrangements = new ArrayList<>();
-  private final List<Expression> conditions = new ArrayList<>();
+  private final FlowPlanner planner;
+  private final Relation.Join join;
+  private final JoinGraph graph;
+  private final Side left;
+  private final Side right;
+  private final List<Expression> residualConditions = new ArrayList<>();
+  private final List<Expression> outputFilters = new ArrayList<>();
 
-  private JoinPlanner(
-      ViewStatement statement, ExpressionCompiler compiler, IntSupplier arrangementIds) {
-    this.statement = statement;
-    this.compiler = compiler;
-    this.arrangementIds = arrangementIds;
-    expressions = new JoinExpressions(statement.scope(), compiler);
-    addConditions(statement.resolveColumns(statement.filter()));
+  /** The joins of this chain that are in their final order. */
+  private final int orderedJoinCount;
+
+  private JoinPlanner(FlowPlanner planner, Relation.Join join, int orderedJoinCount) {
+    this.planner = planner;
+    this.join = join;
+    this.orderedJoinCount = orderedJoinCount;
+    graph = JoinGraph.ofSides(join);
+    left = new Side(0, join.type() == JoinType.FULL);
+    right = new Side(1, join.type() != JoinType.INNER);
   }
 
-  /** {@code names} are those of the statement's outputs, and {@code compiler} has its scope. */
-  static ViewPlan planView(
-      ViewStatement statement,
-      List<String> names,
-      List<Measure> measures,
-      int shardDimensionIndex,
-      int unitDimensionIndex,
-      ExpressionCompiler compiler,
-      IntSupplier arrangementIds) {
-    JoinPlanner planner = new JoinPlanner(statement, compiler, arrangementIds);
-    List<Expression> outputs =
-        statement.outputs().stream()
-            .map(output -> statement.resolveColumns(output.expression()))
-            .toList();
-    planner.conditions.forEach(planner.expressions::requireInfallible);
-    outputs.forEach(planner.expressions::requireInfallible);
-    List<Step> steps =
-        new JoinOrder(statement, planner.expressions, planner.conditions).chooseSteps();
-    List<Expression> values = new ArrayList<>();
-    List<ViewPlan.Field> dimensions = new ArrayList<>();
-    for (int i = 0; i < outputs.size(); i++) {
-      if (!JoinExpressions.isAggregate(outputs.get(i))) {
-        values.add(outputs.get(i));
-        dimensions.add(planner.describeField(names.get(i), outputs.get(i)));
+  /** Like {@link FlowPlanner#planRows}. */
+  static List<Branch> planJoin(
+      FlowPlanner planner, Relation.Join join, List<Expression> filters, List<Expression> values) {
+    if (join.type() != JoinType.INNER) {
+      return new JoinPlanner(planner, join, 1).planBranches(filters, values);
+    }
+    JoinGraph graph = new JoinGraph(join);
+    List<Expression> conditions = Expressions.concat(graph.conditions, filters);
+    JoinChain chain = new JoinChain(graph, join.fields(), conditions);
+    return new JoinPlanner(planner, chain.getJoin(), graph.inputs.size() - 1)
+        .planBranches(chain.rewriteConditions(conditions), chain.rewriteValues(values));
+  }
+
+  /** Returns the left and the right value, if {@code condition} equates values of the two sides. */
+  static @Nullable List<Expression> findKeyPair(
+      JoinGraph graph, Expression condition, long leftMask, long rightMask) {
+    if (condition instanceof Call call && call.operator() == Operator.EQUAL) {
+      for (List<Expression> pair : List.of(call.operands(), call.operands().reversed())) {
+        if (graph.readsOnly(pair.getFirst(), leftMask)
+            && graph.readsOnly(pair.getLast(), rightMask)) {
+          return pair;
+        }
       }
     }
-    List<Expression> aggregates = outputs.stream().filter(JoinExpressions::isAggregate).toList();
-    for (int i = 0; i < aggregates.size(); i++) {
-      values.addAll(listAddends(aggregates.get(i), measures.get(i)));
-    }
-    Relation relation = planner.planRelation(steps, values);
-    List<Scalar> scalars = relation.values().stream().map(Scalar::new).toList();
-    SellerIsolation isolation =
-        new SellerIsolation(statement, planner.expressions, planner.conditions);
-    return new ViewPlan(
-        ViewPlan.CURRENT_VERSION,
-        planner.arrangements,
-        new ViewPlan.Output(
-            dimensions,
-            dimensions.size(),
-            measures,
-            List.of(
-                new ViewPlan.Flow(
-                    relation.source(),
-                    new Scalar(relation.filter()),
-                    scalars.subList(0, dimensions.size()),
-                    scalars.subList(dimensions.size(), scalars.size()))),
-            shardDimensionIndex,
-            unitDimensionIndex,
-            -1,
-            IntStream.range(0, names.size())
-                .filter(i -> !JoinExpressions.isAggregate(outputs.get(i)))
-                .filter(i -> isolation.isIsolating(names.get(i), outputs.get(i)))
-                .mapToObj(names::get)
-                .toList()));
+    return null;
   }
 
-  private static List<Expression> listAddends(Expression node, Measure measure) {
-    boolean isFiltered = node.isCallOf(Operator.FILTER);
-    Call call = (Call) (isFiltered ? ((Call) node).getOperand(0) : node);
-    Expression argument = call.operands().isEmpty() ? ViewStatement.TRUE : call.getOperand(0);
-    if (isFiltered) {
-      List<Expression> operands =
-          List.of(((Call) node).getOperand(1), argument, new Expression.NullLiteral());
-      argument = new Call(Operator.CASE, operands, node.getSource());
-    }
-    Expression isNull = new Call(Operator.IS_NULL, List.of(argument), node.getSource());
-    Expression isNotNull = new Call(Operator.NOT, List.of(isNull), node.getSource());
-    if (call.operator() == Operator.COUNT) {
-      return measure.accumulatorIndex() == 0 ? List.of() : List.of(isNotNull);
-    }
-    return measure.nonNullCountIndex() < 0 ? List.of(argument) : List.of(argument, isNotNull);
+  private List<Branch> planBranches(List<Expression> filters, List<Expression> values) {
+    graph.conditions.forEach(this::addJoinCondition);
+    filters.forEach(join.type() == JoinType.INNER ? this::addJoinCondition : this::addFilter);
+    boolean needsBudget = needsBudget();
+    List<Expression> readers =
+        Stream.of(values, outputFilters, residualConditions).flatMap(List::stream).toList();
+    Draft leftDraft = left.createDraft(readers);
+    Draft rightDraft = right.createDraft(readers);
+    ArrangementPool pool = planner.pool;
+    int stage = Math.max(pool.findMinStage(leftDraft), pool.findMinStage(rightDraft));
+    Placement leftPlacement = pool.addDraft(leftDraft, stage, 0);
+    Placement rightPlacement = pool.addDraft(rightDraft, stage, leftPlacement.id());
+    UnaryOperator<Expression> rewriter =
+        expression ->
+            expression.replace(
+                node ->
+                    left.isColumn(node)
+                        ? left.findSlot(node, leftPlacement, 0)
+                        : right.isColumn(node)
+                            ? right.findSlot(node, rightPlacement, ArrangementPool.RIGHT_OFFSET)
+                            : null);
+    return List.of(
+        new Branch(
+            new ViewPlan.Join(
+                join.type(),
+                leftPlacement.id(),
+                rightPlacement.id(),
+                new Scalar(rewriter.apply(Expressions.combineConditions(residualConditions))),
+                needsBudget),
+            outputFilters.stream().map(rewriter).toList(),
+            values.stream().map(rewriter).toList()));
   }
 
-  private ViewPlan.Field describeField(String name, Expression node) {
-    TypedExpression value = compiler.compileValue(node);
-    return new ViewPlan.Field(
-        name,
-        value.type(),
-        value.nullable(),
-        compiler.padding.findType(value.formula()),
-        value.bucketWidth());
-  }
-
-  private void addConditions(Expression condition) {
-    if (condition.isCallOf(Operator.AND)) {
-      ((Call) condition).operands().forEach(this::addConditions);
+  private void addJoinCondition(Expression condition) {
+    List<Expression> pair = findKeyPair(graph, condition, LEFT_MASK, RIGHT_MASK);
+    if (pair != null) {
+      Term leftKey = left.compileValue(pair.getFirst());
+      Term rightKey = right.compileValue(pair.getLast());
+      left.addKey(leftKey, rightKey.field());
+      right.addKey(rightKey, leftKey.field());
+    } else if (join.type() != JoinType.FULL && graph.readsOnly(condition, RIGHT_MASK)) {
+      right.filters.add(right.localize(condition));
+    } else if (join.type() == JoinType.INNER) {
+      addFilter(condition);
     } else {
-      conditions.add(condition);
+      residualConditions.add(condition);
     }
   }
 
-  /** {@code values} are over the statement's scope, and read only the tables of {@code steps}. */
-  private Relation planRelation(List<Step> steps, List<Expression> values) {
-    Step step = steps.getLast();
-    if (steps.size() == 1) {
-      return planScan(step.inputIndex(), values);
-    }
-    List<Step> leftSteps = steps.subList(0, steps.size() - 1);
-    int leftMask = leftSteps.stream().mapToInt(left -> 1 << left.inputIndex()).sum();
-    int rightMask = 1 << step.inputIndex();
-    List<Expression> residualConditions =
-        conditions.stream()
-            .filter(condition -> !step.keyConditions().contains(condition))
-            .filter(
-                condition -> {
-                  int mask = expressions.findInputMask(condition);
-                  return (mask & ~leftMask) == rightMask && mask != rightMask;
-                })
-            .toList();
-    Expression filter = ViewStatement.combineConditions(residualConditions);
-    JoinColumns columns = new JoinColumns(step, leftMask);
-    // The first pass collects the columns, whose count decides the indexes of the right side's.
-    values.forEach(columns::replaceInputs);
-    var _ = columns.replaceInputs(filter);
-    int leftId = addInput(planRelation(leftSteps, columns.left), columns.left, steps);
-    int rightId = addInput(planScan(step.inputIndex(), columns.right), columns.right, steps);
-    return new Relation(
-        new ViewPlan.Join(
-            ViewPlan.JoinType.INNER, leftId, rightId, new Scalar(ViewStatement.TRUE), false),
-        columns.replaceInputs(filter),
-        values.stream().map(columns::replaceInputs).toList());
+  private void addFilter(Expression filter) {
+    boolean isPushed = !left.isPadded && graph.findMask(filter) <= LEFT_MASK;
+    (isPushed ? left.filters : outputFilters).add(filter);
   }
 
-  /** A condition without a column applies to every table. */
-  private Relation planScan(int inputIndex, List<Expression> values) {
-    List<Expression> ownConditions =
-        conditions.stream()
-            .filter(condition -> (expressions.findInputMask(condition) & ~(1 << inputIndex)) == 0)
-            .toList();
-    int shift = -statement.scope().getOffset(inputIndex);
-    return new Relation(
-        new ViewPlan.Scan(statement.tables().get(inputIndex).table().id()),
-        JoinExpressions.shiftColumns(ViewStatement.combineConditions(ownConditions), shift),
-        values.stream().map(value -> JoinExpressions.shiftColumns(value, shift)).toList());
+  /**
+   * Returns whether pairs can change far more often than rows: if both sides repeat a key, or if
+   * one does and the other has an aggregate, which any commit can change.
+   */
+  private boolean needsBudget() {
+    boolean isLeftUnique = left.isUnique();
+    boolean isRightUnique = right.isUnique();
+    if (isLeftUnique != isRightUnique) {
+      return hasGroups(isLeftUnique ? join.left() : join.right());
+    }
+    if (!isLeftUnique && left.keys.isEmpty()) {
+      throw new SchemaException(
+          "a cross join is not supported; a join needs an = between values of its two sides");
+    }
+    return !isLeftUnique;
   }
 
-  private int addInput(Relation relation, List<Expression> columns, List<Step> steps) {
-    arrangements.add(
-        new ViewPlan.Arrangement(
-            arrangementIds.getAsInt(),
-            steps.size() - 1,
-            steps.getLast().leftKeys().size(),
-            columns.stream().map(column -> describeField("", column)).toList(),
-            false,
-            List.of(),
-            List.of(
-                new ViewPlan.Flow(
-                    relation.source(),
-                    new Scalar(relation.filter()),
-                    relation.values().stream().map(Scalar::new).toList(),
-                    List.of()))));
-    return arrangements.getLast().id();
+  private static boolean hasGroups(Relation relation) {
+    return relation instanceof Relation.Group
+        || relation.inputs().stream().anyMatch(JoinPlanner::hasGroups);
   }
 
-  /** The columns of a join's two inputs, as expressions over the statement's scope. */
-  private final class JoinColumns {
-    final List<Expression> left;
-    final List<Expression> right;
-    private final int leftMask;
+  /** One input. Its lists have expressions over that input's own row. */
+  private final class Side {
+    final List<Expression> filters = new ArrayList<>();
+    final List<Expression> keys = new ArrayList<>();
+    final boolean isPadded;
+    private final int index;
+    private final Relation relation;
+    private final TermCompiler.Row row;
 
-    JoinColumns(Step step, int leftMask) {
-      this.leftMask = leftMask;
-      left = new ArrayList<>(step.leftKeys());
-      right = new ArrayList<>(step.rightKeys());
+    /** The keys before their conversion, which is injective unless it removes spaces. */
+    private final List<Expression> exactKeys = new ArrayList<>();
+
+    /** The columns of the draft, and then its measures. */
+    private final List<Expression> columns = new ArrayList<>();
+
+    /** Set if the input's own grouped arrangement serves the join. */
+    private @Nullable FlatSelect groups;
+
+    Side(int index, boolean isPadded) {
+      this.index = index;
+      this.isPadded = isPadded;
+      relation = graph.inputs.get(index);
+      row = planner.terms.openRow(relation.fields());
     }
 
-    /** Replaces each largest subexpression of one side with a column, which it adds if needed. */
-    Expression replaceInputs(Expression expression) {
-      return expression.replace(
-          node -> {
-            int mask = expressions.findInputMask(node);
-            if (mask == 0 || JoinExpressions.isAggregate(node)) {
-              return null;
-            }
-            if ((mask & ~leftMask) == 0) {
-              return new Slot(addColumn(left, node));
-            }
-            return (mask & leftMask) == 0 ? new Slot(left.size() + addColumn(right, node)) : null;
-          });
+    Expression localize(Expression expression) {
+      return Expressions.shiftSlots(expression, -graph.getOffset(index));
     }
 
-    private static int addColumn(List<Expression> columns, Expression value) {
-      if (!columns.contains(value)) {
-        columns.add(value);
+    Term compileValue(Expression expression) {
+      return row.compileValue(localize(expression));
+    }
+
+    /** Adds a key that has equal bytes exactly if the comparison with {@code other} is true. */
+    void addKey(Term key, Field other) {
+      Expression value = key.expression();
+      if (other.textType().isChar() && key.field().textType().kind() == TextType.Kind.VARCHAR) {
+        keys.add(Expressions.createCall(Operator.TRIM_PADDING, value));
+        return;
       }
-      return columns.indexOf(value);
+      exactKeys.add(value);
+      int scale = key.field().type().scale();
+      int otherScale = other.type().scale();
+      if (scale >= otherScale) {
+        keys.add(value);
+        return;
+      }
+      long factor = Math.powExact(10L, otherScale - scale);
+      Expression limit =
+          new NumberLiteral(BigDecimal.valueOf(Long.MAX_VALUE / factor, scale).toPlainString());
+      Expression canConvert =
+          Expressions.createCall(
+              Operator.AND,
+              Expressions.createCall(Operator.AT_MOST, value, limit),
+              Expressions.createCall(
+                  Operator.AT_LEAST, value, Expressions.createCall(Operator.NEGATE, limit)));
+      Expression converted = Expressions.createCast(value, TypeRules.createWideDecimal(otherScale));
+      keys.add(Expressions.createCall(Operator.CASE, canConvert, converted, new NullLiteral()));
+    }
+
+    boolean isUnique() {
+      return Uniqueness.isUnique(relation, exactKeys, filters);
+    }
+
+    /** Returns whether the arrangement stores the value of {@code node}, of the join's row. */
+    boolean isColumn(Expression node) {
+      return (node instanceof Slot || (!isPadded && groups == null))
+          && graph.readsOnly(node, 1L << index);
+    }
+
+    Slot findSlot(Expression node, Placement placement, int offset) {
+      Expression value = localize(node);
+      return new Slot(
+          offset
+              + (groups == null
+                  ? placement.columnIndexes().get(columns.indexOf(value))
+                  : columns.indexOf(groups.expand(value))));
+    }
+
+    Draft createDraft(List<Expression> readers) {
+      Draft groupDraft = tryDraftGroups(readers);
+      if (groupDraft != null) {
+        return groupDraft;
+      }
+      columns.addAll(keys);
+      for (Expression reader : readers) {
+        var _ =
+            reader.replace(
+                node ->
+                    isColumn(node)
+                        ? new Slot(Expressions.addIfAbsent(columns, localize(node)))
+                        : null);
+      }
+      List<Field> fields = columns.stream().map(value -> row.compileValue(value).field()).toList();
+      boolean isPreserved = join.type() == JoinType.FULL || (index == 0 && right.isPadded);
+      for (int i = 0; i < keys.size() && !isPreserved; i++) {
+        if (fields.get(i).nullable()) {
+          filters.add(Expressions.createNotNull(keys.get(i)));
+        }
+      }
+      List<Branch> branches =
+          index == 0 && orderedJoinCount > 1
+              ? new JoinPlanner(planner, (Relation.Join) relation, orderedJoinCount - 1)
+                  .planBranches(filters, columns)
+              : planner.planRows(relation, filters, columns);
+      return new Draft(keys.size(), keys.size(), fields, false, List.of(), branches);
+    }
+
+    /** Succeeds if the join reads plain columns of all groups, and its keys are keys of theirs. */
+    private @Nullable Draft tryDraftGroups(List<Expression> readers) {
+      FlatSelect select = FlatSelect.flatten(relation);
+      if (!(select.base() instanceof Relation.Group group)
+          || group.keys().isEmpty()
+          || !filters.isEmpty()
+          || !select.filters().isEmpty()) {
+        return null;
+      }
+      List<Expression> readSlots =
+          readers.stream()
+              .flatMap(
+                  reader -> Expressions.findSlots(reader).stream().<Expression>mapToObj(Slot::new))
+              .toList();
+      List<Expression> readValues =
+          graph.localize(readSlots, index).stream().map(select::expand).toList();
+      List<Integer> keyIndexes =
+          keys.stream()
+              .map(key -> select.expand(key) instanceof Slot(int i) ? i : Integer.MAX_VALUE)
+              .filter(i -> i < group.keys().size())
+              .distinct()
+              .toList();
+      if (keyIndexes.size() < keys.size()
+          || !readValues.stream().allMatch(Slot.class::isInstance)) {
+        return null;
+      }
+      groups = select;
+      List<Integer> columnIndexes = FlowPlanner.listGroupColumns(group, keyIndexes, readValues);
+      columnIndexes.forEach(columnIndex -> columns.add(new Slot(columnIndex)));
+      return planner.draftGroups(group, columnIndexes, keys.size());
     }
   }
 }

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,14 +48,16 @@ final class PlanBinder {
     this.ddlVersion = ddlVersion;
   }
 
-  View bindView(int id, String name, ViewPlan plan, String sql, Supplier<ViewFormula> formula) {
+  View bindView(
+      int id, String name, ViewPlan plan, String sql, Supplier<ViewDeclaration> declaration) {
     plan.arrangements().forEach(this::bindArrangement);
     ViewPlan.Output output = plan.output();
     Projection firstFlow = bindFlows(output.flows(), output.dimensions(), null);
     View.Query query =
         new View.Query(
             sql,
-            formula,
+            declaration,
+            null,
             new View.ZoneUsage(Set.copyOf(zoneNames), hasZoneColumn),
             List.copyOf(scans),
             rowsBySource.values().stream()
@@ -188,7 +189,7 @@ final class PlanBinder {
     return switch (source) {
       case ViewPlan.Scan(int tableId) -> {
         Table table = tables.stream().filter(t -> t.id() == tableId).findFirst().orElseThrow();
-        Scope scope = new Scope(List.of(Scope.Input.ofTable(table.name(), table, Set.of())));
+        Scope scope = Scope.ofTable(table.name(), table);
         yield new Rows(table, scope, null);
       }
       case ViewPlan.Read(int id) -> {
@@ -227,19 +228,7 @@ final class PlanBinder {
 
   private Rows bindOperator(
       ViewPlan.Source source, List<Input> inputs, List<Field> fields, Scalar condition) {
-    List<Column> columns =
-        IntStream.range(0, fields.size())
-            .mapToObj(i -> new Column("c" + i, fields.get(i).type(), fields.get(i).nullable()))
-            .toList();
-    Scope scope =
-        new Scope(
-            List.of(
-                new Scope.Input(
-                    "input",
-                    columns,
-                    Lists.transform(fields, Field::textType),
-                    Lists.transform(fields, Field::bucketWidth),
-                    Set.of())));
+    Scope scope = Scope.ofPositions(fields);
     Rows rows = new Rows(Table.describeRows(scope), scope, null);
     ViewPlan.Flow filter = new ViewPlan.Flow(source, condition, List.of(), List.of());
     return new Rows(
@@ -267,7 +256,7 @@ final class PlanBinder {
   }
 
   private static Field makeNullable(Field field) {
-    return new Field(field.name(), field.type(), true, field.textType(), field.bucketWidth());
+    return Fields.withNullable(field, true);
   }
 
   private static List<Column> toColumns(List<Field> fields) {

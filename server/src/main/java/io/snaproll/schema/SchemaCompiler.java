@@ -1,9 +1,6 @@
 package io.snaproll.schema;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Splitter;
-import com.google.common.base.Suppliers;
-import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
 import io.snaproll.schema.syntax.Lexer;
 import io.snaproll.schema.syntax.StatementText;
@@ -11,6 +8,7 @@ import io.snaproll.schema.syntax.SyntaxException;
 import io.snaproll.schema.syntax.Token;
 import io.snaproll.schema.syntax.TokenReader;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +32,6 @@ final class SchemaCompiler {
     LAKE
   }
 
-  private static final Splitter WORD_SPLITTER = Splitter.onPattern("[^\\w\\p{L}]+");
-
   private final Origin origin;
   private final int version;
   private final int ddlVersion;
@@ -48,12 +44,14 @@ final class SchemaCompiler {
   private final SourceCompiler sources;
   private final ZoneResolver zones;
 
-  /** By view id: the stored ones, or those that new DDL has received so far. */
+  /** By view id. New DDL has the final ones only after its last statement. */
   private final Map<Integer, ViewPlan> plans;
+
+  private final Map<Integer, ViewPlan.Output> plannedOutputs = new HashMap<>();
+  private final ArrangementPool arrangements;
 
   private final Schema.Dataflow baseDataflow;
   private int nextViewId;
-  private int nextArrangementId;
 
   private SchemaCompiler(
       Origin origin,
@@ -63,7 +61,7 @@ final class SchemaCompiler {
       Map<Integer, ViewPlan> plans) {
     this.plans = plans;
     baseDataflow = base == null ? Schema.Dataflow.EMPTY : base.dataflow();
-    nextArrangementId = baseDataflow.nextArrangementId();
+    arrangements = new ArrangementPool(baseDataflow.nextArrangementId());
     this.origin = origin;
     this.ddlVersion = ddlVersion;
     version = base == null ? 0 : base.version() + 1;
@@ -122,6 +120,7 @@ final class SchemaCompiler {
         throw addLineNumber(statement, e);
       }
     }
+    plannedOutputs.forEach((viewId, output) -> plans.put(viewId, arrangements.createPlan(output)));
     if (tables.isEmpty()) {
       throw new SchemaException("the schema has no CREATE TABLE statement");
     }
@@ -190,10 +189,12 @@ final class SchemaCompiler {
     if (version > 0 && tokens.peek(3).is("add") && tokens.acceptAll("alter", "table")) {
       Table table = compileInGrammar(statement, this::compileAddedColumn);
       tables.set(table.id(), table);
+      // An earlier view could not read the new column from a shared arrangement's table.
+      arrangements.stopSharing();
       return;
     }
     if (version > 0 && tokens.acceptAll("drop", "materialized", "view")) {
-      views.remove(getView(reader.readName()));
+      dropView(getView(reader.readName()));
     } else if (tokens.accept("grant")) {
       parseGrantedViews(reader, "GRANT", "to").forEach(this::grantView);
     } else if (tokens.accept("revoke")) {
@@ -250,41 +251,46 @@ final class SchemaCompiler {
     int viewId = nextViewId++;
     // The text takes less memory than its tokens until the view is needed.
     String sql = statement.toString();
-    List<Table> visibleTables = listNamedTables(sql);
-    Supplier<ViewCompiler> declaration =
+    ViewInputs inputs = ViewInputs.find(sql, tables, views);
+    Supplier<ViewDeclaration> binder =
         () ->
             parseView(
                 sql,
                 reader ->
-                    new ViewCompiler(
-                        ViewStatement.parse(reader, visibleTables), zones, ddlVersion));
-    ViewCompiler validated = origin == Origin.USER ? declaration.get() : null;
-    if (validated != null && validated.hasJoin()) {
-      plans.put(viewId, validated.createPlan(() -> nextArrangementId++));
+                    RelationBinder.bindView(
+                        name,
+                        ViewStatement.parse(reader),
+                        inputs,
+                        new TermCompiler(zones, ddlVersion)));
+    if (origin == Origin.USER
+        && parseView(sql, ViewStatement::parse).findSummedTable(inputs) == null) {
+      planView(viewId, binder.get());
     }
     ViewPlan plan = plans.get(viewId);
-    Supplier<View> compiler =
-        plan == null
-            ? () -> declaration.get().createView(viewId, name)
-            : () ->
-                new PlanBinder(visibleTables, zones, ddlVersion)
+    Function<Supplier<ViewDeclaration>, View> compiler =
+        declaration ->
+            plan == null
+                ? parseView(sql, reader -> compileSums(reader, inputs))
+                    .createView(viewId, name, declaration)
+                : new PlanBinder(inputs.tables(), zones, ddlVersion)
                     .bindView(
                         viewId,
                         name,
                         plan,
                         parseView(sql, ViewStatement.Header::parse).sql(),
-                        Suppliers.memoize(
-                            () ->
-                                CompilerThread.runCompiler(
-                                    () -> declaration.get().createFormula())));
+                        declaration);
+    View validated = origin == Origin.USER ? compiler.apply(binder) : null;
     DeclaredView view =
         new DeclaredView(
             name,
+            ddlVersion,
             plan,
-            validated == null
-                ? () -> CompilerThread.runCompiler(compiler)
-                : Suppliers.ofInstance(
-                    plan == null ? validated.createView(viewId, name) : compiler.get()));
+            inputs,
+            binder,
+            declaration ->
+                validated != null
+                    ? validated
+                    : CompilerThread.runCompiler(() -> compiler.apply(declaration)));
     views.add(view);
     if (isFromRelease1()) {
       sellerViews.add(view);
@@ -302,11 +308,34 @@ final class SchemaCompiler {
         });
   }
 
-  /** Returns the tables that {@code sql} may read, so that a view retains no list of all. */
-  private List<Table> listNamedTables(String sql) {
-    Set<String> words =
-        ImmutableSortedSet.copyOf(String.CASE_INSENSITIVE_ORDER, WORD_SPLITTER.split(sql));
-    return tables.stream().filter(table -> words.contains(table.name())).toList();
+  private void planView(int viewId, ViewDeclaration declaration) {
+    TermCompiler terms = new TermCompiler(zones, ddlVersion);
+    ViewPlan.Output output = ViewPlanner.planView(declaration, arrangements, terms);
+    ViewPlan plan = arrangements.createPlan(output);
+    PlanValidator.validatePlan(plan, terms);
+    plannedOutputs.put(viewId, output);
+    plans.put(viewId, plan);
+  }
+
+  private ViewCompiler compileSums(DdlReader reader, ViewInputs inputs) {
+    ViewStatement statement = ViewStatement.parse(reader);
+    Table table = statement.findSummedTable(inputs);
+    if (table == null) {
+      throw new SchemaException("the view has no stored plan");
+    }
+    return new ViewCompiler(statement, table, zones, ddlVersion);
+  }
+
+  /** The log itself drops a view whose build fails. A plan needs nothing of its parents. */
+  private void dropView(DeclaredView view) {
+    List<DeclaredView> dependants =
+        views.stream().filter(other -> origin == Origin.USER && other.readsView(view)).toList();
+    if (!dependants.isEmpty()) {
+      throw new SchemaException(
+          "view %s cannot be dropped, because the views %s read it; drop them first"
+              .formatted(view, dependants));
+    }
+    views.remove(view);
   }
 
   private void grantView(DeclaredView view) {
@@ -314,9 +343,9 @@ final class SchemaCompiler {
     if (plan != null && plan.output().isolatingDimensions().isEmpty()) {
       throw new SchemaException(
           ("view %s cannot be granted to sellers, because a row of one of its tables can reach the"
-                  + " groups of several. Join each table on the sellers' dimension, or on the"
-                  + " primary key of a table that is. Equate every column that has the dimension's"
-                  + " name with it, as in AND r.seller_id = o.seller_id")
+               + " groups of several. Join each table on the sellers' dimension or on a primary"
+               + " key, and group each subquery by one of those. Equate every column that has the"
+               + " dimension's name with it, as in AND r.seller_id = o.seller_id")
               .formatted(view));
     }
     sellerViews.add(view);

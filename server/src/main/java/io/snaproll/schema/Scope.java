@@ -3,66 +3,40 @@ package io.snaproll.schema;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import io.snaproll.schema.ViewPlan.Field;
 import io.snaproll.schema.syntax.Expression.Name;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 
-/**
- * The row over which expressions are compiled: the columns of one or more inputs, in order. With
- * several inputs, a column has the name {@code qualifier.column}. Immutable.
- */
+/** The row over which expressions are compiled. Immutable. */
 final class Scope {
-  /**
-   * @param bucketWidths see {@link TypedExpression#bucketWidth}
-   * @param mergedIndexes the columns of USING, for which a name without a qualifier does not stand
-   */
-  record Input(
-      String qualifier,
-      List<Column> columns,
-      List<TextType> textTypes,
-      List<Long> bucketWidths,
-      Set<Integer> mergedIndexes) {
-    Input(String qualifier, List<Column> columns, List<TextType> textTypes) {
-      this(qualifier, columns, textTypes, Collections.nCopies(columns.size(), 1L), Set.of());
-    }
+  private final String qualifier;
+  private final List<Field> fields;
+  private final List<Column> columns;
 
-    static Input ofTable(String qualifier, Table table, Set<Integer> mergedIndexes) {
-      return new Input(
-          qualifier,
-          table.columns(),
-          table.constraints().textTypes(),
-          Collections.nCopies(table.columns().size(), 1L),
-          mergedIndexes);
-    }
+  private Scope(String qualifier, List<Field> fields, List<Column> columns) {
+    this.qualifier = qualifier;
+    this.fields = fields;
+    this.columns = columns;
   }
 
-  private final List<Input> inputs;
-  private final int[] offsets;
-  private final List<Column> columns;
-  private final List<TextType> textTypes;
+  static Scope ofTable(String qualifier, List<Column> columns, List<TextType> textTypes) {
+    return new Scope(qualifier, Fields.describeColumns(columns, textTypes), columns);
+  }
 
-  Scope(List<Input> inputs) {
-    this.inputs = inputs;
-    offsets = new int[inputs.size() + 1];
-    for (int i = 0; i < inputs.size(); i++) {
-      offsets[i + 1] = offsets[i] + inputs.get(i).columns().size();
+  static Scope ofTable(String qualifier, Table table) {
+    return ofTable(qualifier, table.columns(), table.constraints().textTypes());
+  }
+
+  /** Returns a row whose columns have the names of {@link Relation.Term#nameColumn}. */
+  static Scope ofPositions(List<Field> fields) {
+    List<Column> columns = new ArrayList<>();
+    for (Field field : fields) {
+      String name = Relation.Term.nameColumn(columns.size());
+      columns.add(new Column(name, field.type(), field.nullable()));
     }
-    if (inputs.size() == 1) {
-      columns = inputs.getFirst().columns();
-      textTypes = inputs.getFirst().textTypes();
-      return;
-    }
-    columns = new ArrayList<>();
-    textTypes = new ArrayList<>();
-    for (Input input : inputs) {
-      for (Column column : input.columns()) {
-        String name = ViewFormula.qualifyName(input.qualifier(), column.name());
-        columns.add(new Column(name, column.type(), column.nullable()));
-      }
-      textTypes.addAll(input.textTypes());
-    }
+    return new Scope("", fields, columns);
   }
 
   List<Column> columns() {
@@ -70,67 +44,31 @@ final class Scope {
   }
 
   List<TextType> textTypes() {
-    return textTypes;
+    return Lists.transform(fields, Field::textType);
   }
 
-  /** Returns the index of an input's first column. */
-  int getOffset(int inputIndex) {
-    return offsets[inputIndex];
-  }
-
-  int findInputIndex(int columnIndex) {
-    int inputIndex = 0;
-    while (offsets[inputIndex + 1] <= columnIndex) {
-      inputIndex++;
-    }
-    return inputIndex;
-  }
-
-  /** Returns a column's name without its qualifier. */
+  /** Returns the name by which the user knows a column. */
   String getDeclaredName(int columnIndex) {
-    int inputIndex = findInputIndex(columnIndex);
-    return inputs.get(inputIndex).columns().get(columnIndex - offsets[inputIndex]).name();
+    return fields.get(columnIndex).name();
   }
 
   long getBucketWidth(int columnIndex) {
-    int inputIndex = findInputIndex(columnIndex);
-    return inputs.get(inputIndex).bucketWidths().get(columnIndex - offsets[inputIndex]);
+    return fields.get(columnIndex).bucketWidth();
   }
 
   boolean hasColumn(String name) {
-    return inputs.stream().anyMatch(input -> Column.findIndexInAnyCase(input.columns(), name) >= 0);
+    return Column.findIndexInAnyCase(columns, name) >= 0;
   }
 
   int resolveColumn(Name column) {
-    String qualifier = column.qualifier();
-    List<String> searchedQualifiers = new ArrayList<>();
-    List<Integer> matches = new ArrayList<>();
-    for (int i = 0; i < inputs.size(); i++) {
-      Input input = inputs.get(i);
-      if (qualifier == null || Ascii.equalsIgnoreCase(qualifier, input.qualifier())) {
-        searchedQualifiers.add(input.qualifier());
-        int index =
-            Column.findIndexInAnyCase(input.columns(), requireNonNullElse(column.name(), "*"));
-        if (index >= 0 && (qualifier != null || !input.mergedIndexes().contains(index))) {
-          matches.add(offsets[i] + index);
-        }
-      }
+    boolean isOwn =
+        column.qualifier() == null || Ascii.equalsIgnoreCase(column.qualifier(), qualifier);
+    int index = Column.findIndexInAnyCase(columns, requireNonNullElse(column.name(), "*"));
+    if (isOwn && index >= 0) {
+      return index;
     }
-    if (matches.size() == 1) {
-      return matches.getFirst();
-    }
-    String problem =
-        searchedQualifiers.isEmpty()
-            ? "does not belong to "
-                + joinAlternatives(inputs.stream().map(Input::qualifier).toList())
-            : matches.isEmpty()
-                ? "does not exist in " + joinAlternatives(searchedQualifiers)
-                : "is ambiguous; write "
-                    + joinAlternatives(matches.stream().map(i -> columns.get(i).name()).toList());
-    throw new SchemaException("column " + column.getSource() + " " + problem);
-  }
-
-  private static String joinAlternatives(List<String> names) {
-    return String.join(" or ", names);
+    throw new SchemaException(
+        "column %s does not %s %s"
+            .formatted(column.getSource(), isOwn ? "exist in" : "belong to", qualifier));
   }
 }

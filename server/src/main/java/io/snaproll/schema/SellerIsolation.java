@@ -1,114 +1,260 @@
 package io.snaproll.schema;
 
+import com.google.common.collect.Sets;
+import io.snaproll.schema.Relation.Term;
+import io.snaproll.schema.ViewPlan.Field;
+import io.snaproll.schema.ViewPlan.JoinType;
 import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Call;
 import io.snaproll.schema.syntax.Expression.Slot;
 import io.snaproll.schema.syntax.Operator;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Proves that a dimension <em>isolates</em> a join: every row of every table reaches groups of only
- * one value of it, so the groups of one seller show nothing of another's rows. A table is
- * <em>owned</em> if the conditions equate one of its values with the dimension, or if its row names
- * the primary key of an owned table, as a refund names its order. A column that has the dimension's
- * name claims its row for that value, so it must be equated with it. One thread uses it.
+ * Proves that a dimension <em>isolates</em> a view: the groups of one seller depend on no row of
+ * another. Every use of a table must be one of these, and all uses of one table the same:
+ *
+ * <ul>
+ *   <li><em>Owned:</em> the conditions equate one of its values with the dimension. A column that
+ *       has the dimension's name claims its row for that value, so it must be such a value.
+ *   <li>A <em>child:</em> its row names a unique key of an owned table or of another child, as a
+ *       refund names its order.
+ *   <li><em>Reference data:</em> other rows name its unique key, as an order names an exchange
+ *       rate, and nothing aggregates it before that.
+ * </ul>
+ *
+ * <p>An aggregate must group by the value that owns its rows, or by the key of their parent. One
+ * thread uses it.
  */
 final class SellerIsolation {
-  private final ViewStatement statement;
-  private final JoinExpressions expressions;
-  private final List<Call> equalities;
+  /**
+   * What divides rows among the sellers.
+   *
+   * @param values for each column of that key, the expressions that equal it
+   * @param parentIds the tables whose key it is; empty for the dimension itself
+   */
+  private record Key(List<Set<Expression>> values, List<Integer> parentIds) {
+    Key transform(Function<Set<Expression>, Collection<Expression>> function) {
+      return new Key(
+          values.stream().<Set<Expression>>map(set -> Set.copyOf(function.apply(set))).toList(),
+          parentIds);
+    }
 
-  SellerIsolation(
-      ViewStatement statement, JoinExpressions expressions, List<Expression> conditions) {
-    this.statement = statement;
-    this.expressions = expressions;
-    equalities =
-        conditions.stream()
-            .filter(condition -> condition.isCallOf(Operator.EQUAL))
-            .map(Call.class::cast)
-            .filter(
-                call -> expressions.haveSameRepresentation(call.getOperand(0), call.getOperand(1)))
-            .toList();
+    boolean isComplete() {
+      return values.stream().noneMatch(set -> set.stream().allMatch(Expressions::isConstant));
+    }
   }
 
-  boolean isIsolating(String dimensionName, Expression dimension) {
-    Set<Expression> equalValues = listEqualValues(dimension);
-    List<Integer> ownedIndexes = new ArrayList<>();
-    Set<Integer> otherIndexes = new TreeSet<>();
-    for (int index = 0; index < statement.tables().size(); index++) {
-      int nameIndex = Column.findIndexInAnyCase(getTable(index).columns(), dimensionName);
-      if (nameIndex >= 0 && !equalValues.contains(toSlot(index, nameIndex))) {
-        return false;
-      }
-      (hasValueOf(index, equalValues) ? ownedIndexes : otherIndexes).add(index);
-    }
-    for (int i = 0; i < ownedIndexes.size(); i++) {
-      int parentIndex = ownedIndexes.get(i);
-      for (Integer index : List.copyOf(otherIndexes)) {
-        if (namesRowOf(index, parentIndex) && isOnlyUseOfTable(index)) {
-          otherIndexes.remove(index);
-          ownedIndexes.add(index);
-        }
-      }
-    }
-    return otherIndexes.isEmpty() && hasOneOwnerValuePerTable(equalValues);
+  private static final Key REFERENCE = new Key(List.of(), List.of(-1));
+
+  private final String dimensionName;
+  private final boolean hasSeveralTables;
+  private final Map<Integer, Key> keysByTableId = new HashMap<>();
+
+  private SellerIsolation(String dimensionName, boolean hasSeveralTables) {
+    this.dimensionName = dimensionName;
+    this.hasSeveralTables = hasSeveralTables;
   }
 
-  /** A table that is read twice must be owned by the same expression both times. */
-  private boolean hasOneOwnerValuePerTable(Set<Expression> equalValues) {
-    for (Expression value : equalValues) {
-      int mask = expressions.findInputMask(value);
-      if (Integer.bitCount(mask) != 1) {
-        continue;
+  static boolean isIsolating(Relation view, String dimensionName, Expression dimension) {
+    return new SellerIsolation(dimensionName, view.streamTables().count() > 1)
+        .isDivided(view, new Key(List.of(Set.of(dimension)), List.of()), List.of());
+  }
+
+  /** Returns whether the rows with one value of the key depend on no rows that have another. */
+  private boolean isDivided(Relation relation, Key givenKey, List<Expression> conditions) {
+    Key key = givenKey.transform(new Equalities(relation.fields(), conditions)::findEqualValues);
+    if (!key.isComplete()) {
+      return false;
+    }
+    return switch (relation) {
+      case Relation.TableRows(Table table, _) -> tryAddUse(table, key);
+      case Relation.Select select ->
+          isDivided(
+              select.input(),
+              key.transform(
+                  set -> Expressions.substituteSlots(set, Term.listExpressions(select.values()))),
+              FlatSelect.combineFilters(select, conditions));
+      case Relation.Union union ->
+          union.inputs().stream().allMatch(input -> isDivided(input, key, conditions));
+      case Relation.Group group -> {
+        List<Expression> keys = Term.listExpressions(group.keys());
+        yield isDivided(
+            group.input(),
+            key.transform(
+                set ->
+                    set.stream()
+                        .filter(value -> Expressions.findSlots(value).length() <= keys.size())
+                        .map(value -> Expressions.substituteSlots(value, keys))
+                        .toList()),
+            List.of());
       }
-      int index = Integer.numberOfTrailingZeros(mask);
-      for (int otherIndex = 0; otherIndex < statement.tables().size(); otherIndex++) {
-        int shift = statement.scope().getOffset(otherIndex) - statement.scope().getOffset(index);
-        if (getTable(otherIndex).id() == getTable(index).id()
-            && !equalValues.contains(JoinExpressions.shiftColumns(value, shift))) {
+      case Relation.Join join ->
+          join.type() == JoinType.FULL
+              ? isDividedFullJoin(join, key)
+              : isDividedJoin(join, key, conditions);
+    };
+  }
+
+  private boolean isDividedFullJoin(Relation.Join join, Key key) {
+    JoinGraph graph = new JoinGraph(join);
+    List<List<Expression>> pairs = new Equalities(join.fields(), graph.conditions).listPairs();
+    Key sideKey =
+        key.transform(
+            set ->
+                pairs.stream()
+                    .filter(pair -> pair.stream().allMatch(Slot.class::isInstance))
+                    .filter(
+                        pair ->
+                            set.contains(pair.getFirst())
+                                || set.contains(new Call(Operator.COALESCE, pair, "")))
+                    .flatMap(List::stream)
+                    .toList());
+    return IntStream.range(0, 2)
+        .allMatch(
+            i ->
+                isDivided(
+                    graph.inputs.get(i),
+                    sideKey.transform(set -> graph.localize(set, i)),
+                    List.of()));
+  }
+
+  private boolean isDividedJoin(Relation.Join join, Key givenKey, List<Expression> filters) {
+    JoinGraph graph = new JoinGraph(join);
+    List<Expression> conditions = Expressions.concat(filters, graph.conditions);
+    boolean isLeftJoin = join.type() == JoinType.LEFT;
+    // ON holds only for matched rows. A right column that is not NULL shows a match.
+    Key rowKey =
+        givenKey.transform(
+            set ->
+                set.stream()
+                    .filter(v -> !isLeftJoin || v instanceof Slot || graph.readsOnly(v, 1))
+                    .toList());
+    boolean isMatched =
+        !isLeftJoin || !rowKey.transform(set -> graph.localize(set, 0)).isComplete();
+    Key matchedKey = rowKey.transform(new Equalities(join.fields(), conditions)::findEqualValues);
+    long dividedMask = 0;
+    for (int i = 0; i < graph.inputs.size(); i++) {
+      int index = i;
+      boolean followsOn = isMatched || i > 0;
+      Key key = (followsOn ? matchedKey : rowKey).transform(set -> graph.localize(set, index));
+      if (key.isComplete()) {
+        List<Expression> inputConditions = graph.localize(followsOn ? conditions : filters, i);
+        if (!isDivided(graph.inputs.get(i), key, inputConditions)) {
           return false;
         }
+        dividedMask |= 1L << i;
       }
     }
-    return true;
+    return dividedMask != 0 && tryAddRemainingInputs(graph, join.fields(), conditions, dividedMask);
   }
 
-  private boolean namesRowOf(int index, int parentIndex) {
-    return getTable(parentIndex).keyColumnIndexes().stream()
-        .allMatch(column -> hasValueOf(index, listEqualValues(toSlot(parentIndex, column))));
-  }
-
-  private boolean isOnlyUseOfTable(int index) {
-    int tableId = getTable(index).id();
-    return statement.tables().stream().filter(input -> input.table().id() == tableId).count() == 1;
-  }
-
-  private boolean hasValueOf(int index, Set<Expression> values) {
-    return values.stream().anyMatch(value -> expressions.findInputMask(value) == 1 << index);
-  }
-
-  private Set<Expression> listEqualValues(Expression value) {
-    Set<Expression> values = new HashSet<>(Set.of(value));
-    for (int previousCount = 0; previousCount < values.size(); ) {
-      previousCount = values.size();
-      for (Call equality : equalities) {
-        if (equality.operands().stream().anyMatch(values::contains)) {
-          values.addAll(equality.operands());
+  /** Adds children first, since a table that is both has rows of one seller each. */
+  private boolean tryAddRemainingInputs(
+      JoinGraph graph, List<Field> fields, List<Expression> conditions, long ownedMask) {
+    Equalities equalities = new Equalities(fields, conditions);
+    long dividedMask = ownedMask;
+    for (long previousMask = 0; previousMask != dividedMask; ) {
+      previousMask = dividedMask;
+      for (int i = 0; i < graph.inputs.size(); i++) {
+        Key key =
+            (dividedMask & (1L << i)) == 0
+                ? findParentKey(graph, equalities, conditions, dividedMask, i)
+                : null;
+        if (key != null) {
+          if (!isDivided(graph.inputs.get(i), key, graph.localize(conditions, i))) {
+            return false;
+          }
+          dividedMask |= 1L << i;
         }
       }
     }
-    return values;
+    long knownMask = dividedMask;
+    for (long previousMask = 0; previousMask != knownMask; ) {
+      long mask = knownMask;
+      previousMask = mask;
+      Set<Expression> known =
+          equalities.findDeterminedValues(List.of(), value -> (graph.findMask(value) & ~mask) == 0);
+      for (int i = 0; i < graph.inputs.size(); i++) {
+        Relation input = graph.inputs.get(i);
+        if ((mask & (1L << i)) == 0
+            && Uniqueness.isUnique(
+                input, graph.localize(known, i), graph.localize(conditions, i))) {
+          if (!tryAddReference(input)) {
+            return false;
+          }
+          knownMask |= 1L << i;
+        }
+      }
+    }
+    return knownMask == graph.getFullMask();
   }
 
-  private Table getTable(int index) {
-    return statement.tables().get(index).table();
+  /** Returns the values by which an input names a unique key of one of {@code dividedMask}. */
+  private static @Nullable Key findParentKey(
+      JoinGraph graph,
+      Equalities equalities,
+      List<Expression> conditions,
+      long dividedMask,
+      int childIndex) {
+    List<Set<Expression>> classes =
+        equalities.listPairs().stream()
+            .map(List::getFirst)
+            .filter(value -> graph.readsOnly(value, 1L << childIndex))
+            .map(value -> equalities.findEqualValues(List.of(value)))
+            .distinct()
+            .toList();
+    for (int i = 0; i < graph.inputs.size(); i++) {
+      int parentIndex = i;
+      Relation parent = graph.inputs.get(i);
+      List<Set<Expression>> shared =
+          classes.stream().filter(set -> !graph.localize(set, parentIndex).isEmpty()).toList();
+      List<Expression> parentValues =
+          shared.stream().flatMap(set -> graph.localize(set, parentIndex).stream()).toList();
+      if ((dividedMask & (1L << i)) != 0
+          && !shared.isEmpty()
+          && Uniqueness.isUnique(parent, parentValues, graph.localize(conditions, i))) {
+        return new Key(shared, parent.streamTables().limit(1).map(Table::id).toList())
+            .transform(set -> graph.localize(set, childIndex));
+      }
+    }
+    return null;
   }
 
-  private Slot toSlot(int index, int columnIndex) {
-    return new Slot(statement.scope().getOffset(index) + columnIndex);
+  private boolean tryAddReference(Relation relation) {
+    return relation instanceof Relation.TableRows(Table table, _)
+        ? tryAddUse(table, REFERENCE)
+        : !(relation instanceof Relation.Group)
+            && relation.inputs().stream().allMatch(this::tryAddReference);
+  }
+
+  private boolean tryAddUse(Table table, Key key) {
+    int claimIndex = Column.findIndexInAnyCase(table.columns(), dimensionName);
+    if (hasSeveralTables
+        && claimIndex >= 0
+        && !(key.parentIds().isEmpty() && key.values().getFirst().contains(new Slot(claimIndex)))) {
+      return false;
+    }
+    Key other = keysByTableId.getOrDefault(table.id(), key);
+    if (!other.parentIds().equals(key.parentIds())
+        || other.values().size() != key.values().size()) {
+      return false;
+    }
+    Key common =
+        new Key(
+            IntStream.range(0, key.values().size())
+                .<Set<Expression>>mapToObj(
+                    i -> Set.copyOf(Sets.intersection(key.values().get(i), other.values().get(i))))
+                .toList(),
+            key.parentIds());
+    keysByTableId.put(table.id(), common);
+    return common.isComplete();
   }
 }

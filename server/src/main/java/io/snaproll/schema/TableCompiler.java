@@ -77,8 +77,7 @@ final class TableCompiler {
     }
     int versionIndex = resolveVersionColumn(versionName, keyIndexes);
     ExpressionCompiler compiler =
-        new ExpressionCompiler(
-            new Scope(List.of(new Scope.Input(name, columns, textTypes))), zones, ddlVersion);
+        new ExpressionCompiler(Scope.ofTable(name, columns, textTypes), zones, ddlVersion);
     conditions.forEach(condition -> checks.add(compiler.compileCheck(condition)));
     return new Table(
         id, name, 0, columns, columns.size(), keyIndexes, versionIndex, createConstraints());

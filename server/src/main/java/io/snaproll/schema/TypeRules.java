@@ -13,6 +13,9 @@ import java.util.List;
 final class TypeRules {
   static final int MAX_PRECISION = 38;
 
+  /** Every unscaled value of 64 bits has this many digits at most. */
+  private static final int LONG_PRECISION = 19;
+
   private TypeRules() {}
 
   static ColumnType resolveType(TypeName type) {
@@ -87,6 +90,18 @@ final class TypeRules {
       throw new SchemaException("an expression that is always NULL has no type");
     }
     return common.type();
+  }
+
+  static ColumnType findCommonColumnType(List<ColumnType> types) {
+    return findCommonType(
+        types.stream()
+            .map(type -> TypedExpression.ofColumn(new Column("", type, true), 0, 1))
+            .toList());
+  }
+
+  /** Returns the DECIMAL that holds every unscaled value of 64 bits. */
+  static ColumnType createWideDecimal(int scale) {
+    return createDecimal(LONG_PRECISION, scale);
   }
 
   private static ColumnType combineTypes(TypedExpression left, TypedExpression right) {

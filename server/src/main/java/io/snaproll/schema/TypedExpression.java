@@ -54,6 +54,11 @@ record TypedExpression(
         (_, _, result) -> result.set(value));
   }
 
+  /** Unlike {@link #NULL}, it keeps its type. */
+  static TypedExpression ofNull(ColumnType type) {
+    return new TypedExpression(new Formula.Constant(type, null), true, (_, _, _) -> false);
+  }
+
   static TypedExpression ofString(String value) {
     byte[] bytes = value.getBytes(UTF_8);
     Evaluator evaluator =

@@ -1,8 +1,12 @@
 package io.snaproll.schema;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A materialized view: a filter, a grouping and sums over one table or a join of several. The key
@@ -28,7 +32,8 @@ public final class View {
    */
   record Query(
       String sql,
-      Supplier<ViewFormula> formula,
+      Supplier<ViewDeclaration> declaration,
+      @Nullable ViewFormula formula,
       ZoneUsage zoneUsage,
       List<Projection> scans,
       List<BoundOperator> operators,
@@ -213,9 +218,22 @@ public final class View {
     return query.sql();
   }
 
-  /** Returns the meaning of {@link #selectSql}, which owes nothing to a plan. */
+  /** Returns the view as it was declared, which owes nothing to a plan. */
+  public ViewDeclaration declaration() {
+    return query.declaration().get();
+  }
+
+  /** Returns the declared relation, with the {@link #dimensions} and then the {@link #measures}. */
+  public Relation relation() {
+    return Relation.Select.ofNames(
+        declaration().relation(),
+        Expressions.concat(
+            Lists.transform(dimensions, Column::name), Lists.transform(measures(), Measure::name)));
+  }
+
+  /** Only for a view without a plan. */
   public ViewFormula formula() {
-    return query.formula().get();
+    return requireNonNull(query.formula());
   }
 
   /** Returns the first flow into the shards. A view without a plan has no other. */

@@ -139,27 +139,17 @@ class SchemaDefinitionTest {
       quoteCharacter = '~',
       textBlock =
           """
-          SELECT k, AVG(v) a FROM t GROUP BY 1 | AVG(v)
-          SELECT k, MAX(v) a FROM t GROUP BY 1 | MAX(v)
-          SELECT k, SUM(v) + 1 a FROM t GROUP BY 1 | SUM(v)
-          SELECT k, COUNT(DISTINCT v) a FROM t GROUP BY 1 | DISTINCT
           SELECT k, SUM(v ORDER BY k) a FROM t GROUP BY 1 | ORDER BY
           SELECT k, SUM(v) FILTER (WHERE v) a FROM t GROUP BY 1 | expected a BOOLEAN
           SELECT k, SUM(v) OVER () a FROM t GROUP BY 1 | OVER
-          SELECT DISTINCT k, SUM(v) a FROM t GROUP BY 1 | DISTINCT
           SELECT t.k, SUM(u.v) a FROM t JOIN t u ON true GROUP BY 1 | cross join
           SELECT t.k, SUM(u.v) a FROM t, t u GROUP BY 1 | cross join
-          SELECT k, SUM(v) a FROM t u(v, k) GROUP BY 1 | (v, k)
           SELECT k, SUM(v) a FROM t TABLESAMPLE SYSTEM (1) GROUP BY 1 | TABLESAMPLE
-          SELECT k, SUM(v) a FROM t GROUP BY 1 HAVING SUM(v) > 1 | HAVING
           SELECT k, SUM(v) a FROM t GROUP BY 1 ORDER BY 1 | ORDER BY
           SELECT k, SUM(v) a FROM t GROUP BY 1 LIMIT 1 | LIMIT
           SELECT k, SUM(v) a FROM t GROUP BY 1 WITH NO DATA | NO DATA
           SELECT k, SUM(v) a FROM t GROUP BY ROLLUP(k) | ROLLUP
           SELECT k, SUM(v) a FROM t GROUP BY GROUPING SETS ((k)) | SETS
-          SELECT k, SUM(v) a FROM t GROUP BY 1 UNION SELECT 1, 2 | UNION
-          WITH u AS (SELECT 1) SELECT k, SUM(v) a FROM t GROUP BY 1 | WITH u
-          SELECT k, SUM(v) a FROM (SELECT * FROM t) GROUP BY 1 | subquery
           SELECT k, SUM(v) a FROM t WHERE k IN (SELECT 1) GROUP BY 1 | SELECT 1
           SELECT k, SUM(d / 3) a FROM t GROUP BY 1 | as in ROUND(d / 3, 2)
           SELECT k, SUM(ROUND(d / v * 2, 2)) a FROM t GROUP BY 1 | divide last
@@ -180,9 +170,8 @@ class SchemaDefinitionTest {
           SELECT k, SUM(v) a FROM t GROUP BY 1, 2 | GROUP BY 2
           SELECT 3 x, SUM(v) a FROM t GROUP BY 3 | outside the SELECT list
           SELECT ts::date AS ts, SUM(v) a FROM t GROUP BY ts | GROUP BY ts
-          SELECT SUM(v) a FROM t | at least one GROUP BY column
-          SELECT *, SUM(v) a FROM t GROUP BY 1 | at '*
-          SELECT k, SUM(v) a FROM u GROUP BY 1 | table u
+          SELECT *, SUM(v) a FROM t GROUP BY 1 | v is missing from GROUP BY
+          SELECT k, SUM(v) a FROM u GROUP BY 1 | table or view u
           SELECT k, SUM(v) a FROM t WHERE s LIKE s GROUP BY 1 | string literal
           SELECT k, SUM(v) a FROM t WHERE s = E'a' GROUP BY 1 | E'a'
           SELECT k, SUM(v) a FROM t WHERE s = 1 GROUP BY 1 | VARCHAR and INTEGER

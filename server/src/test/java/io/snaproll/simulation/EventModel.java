@@ -7,7 +7,6 @@ import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
-import io.snaproll.schema.ViewFormula;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -90,10 +89,10 @@ final class EventModel {
     /** Returns the model of a view that {@link #formatDdl} or the first schema defined. */
     static ViewModel of(View view) {
       Matcher factor = Pattern.compile("(\\d+) \\* COALESCE").matcher(view.selectSql());
-      List<ViewFormula.Input> inputs = view.formula().inputs();
+      List<Table> inputs = view.relation().streamTables().toList();
       return new ViewModel(
           view.name(),
-          inputs.getFirst().table().id(),
+          inputs.getFirst().id(),
           factor.find() ? Long.parseLong(factor.group(1)) : 0,
           inputs.size() - 1);
     }

@@ -292,12 +292,13 @@ public final class ExpressionParser {
     }
     tokens.read();
     tokens.expect("(");
+    boolean isDistinct = function == Operator.COUNT && tokens.accept("distinct");
     boolean hasNoArguments =
-        function == Operator.COUNT ? tokens.accept("*") : tokens.peek().is(")");
+        !isDistinct && (function == Operator.COUNT ? tokens.accept("*") : tokens.peek().is(")"));
     List<Expression> arguments =
         hasNoArguments ? List.of() : tokens.readList(this::parseExpression);
     tokens.expect(")");
-    Call call = createCall(first, function, arguments);
+    Call call = createCall(first, isDistinct ? Operator.COUNT_DISTINCT : function, arguments);
     if (!function.acceptsArgumentCount(arguments.size())) {
       throw new SyntaxException(
           "the function does not take %d arguments".formatted(arguments.size()),

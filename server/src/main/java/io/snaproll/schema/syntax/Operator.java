@@ -39,8 +39,16 @@ public enum Operator {
   AT_TIME_ZONE,
   /** An aggregate and its condition. */
   FILTER,
+  COUNT_DISTINCT,
+  /** Text without its trailing spaces. Only a plan has it. */
+  TRIM_PADDING,
   COUNT(0, 1),
   SUM(1, 1),
+  AVG(1, 1),
+  MIN(1, 1),
+  MAX(1, 1),
+  CONVERT_UNIT(3, 3),
+  SCALE_AMOUNT(2, 2),
   ABS(1, 1),
   ROUND(1, 2),
   TRUNC(1, 2),
@@ -75,6 +83,11 @@ public enum Operator {
 
   static @Nullable Operator findFunction(String name) {
     return FUNCTIONS_BY_NAME.get(name);
+  }
+
+  /** Returns whether the result is a BOOLEAN, whatever the operands. */
+  public boolean isCondition() {
+    return compareTo(ILIKE) <= 0;
   }
 
   public boolean isFunction() {

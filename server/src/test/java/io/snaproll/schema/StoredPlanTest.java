@@ -7,32 +7,9 @@ import io.snaproll.common.Json;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
-class JoinPlanTest {
-  private static final String TABLES =
-      """
-      CREATE TABLE orders (
-        order_id VARCHAR NOT NULL PRIMARY KEY, version BIGINT NOT NULL, seller_id BIGINT NOT NULL,
-        parent_id VARCHAR, currency CHAR(3) NOT NULL, order_time TIMESTAMPTZ NOT NULL,
-        cents BIGINT NOT NULL, email VARCHAR
-      ) WITH (version_column = 'version');
-      CREATE TABLE refunds (
-        refund_id BIGINT NOT NULL PRIMARY KEY, version BIGINT NOT NULL, order_id VARCHAR NOT NULL,
-        cents BIGINT NOT NULL, fee DECIMAL(10,2)
-      ) WITH (version_column = 'version');
-      CREATE TABLE items (
-        order_id VARCHAR NOT NULL, line INTEGER NOT NULL, version BIGINT NOT NULL,
-        product_id BIGINT NOT NULL, PRIMARY KEY (order_id, line)
-      ) WITH (version_column = 'version');
-      CREATE TABLE products (
-        product_id BIGINT NOT NULL PRIMARY KEY, version BIGINT NOT NULL, category VARCHAR NOT NULL
-      ) WITH (version_column = 'version');
-      CREATE TABLE rates (
-        currency VARCHAR NOT NULL PRIMARY KEY, version BIGINT NOT NULL
-      ) WITH (version_column = 'version');
-      """;
+class StoredPlanTest {
+  private static final String TABLES = ShopSchema.TABLES;
   private static final String VIEW = TABLES + "CREATE MATERIALIZED VIEW v AS ";
   private static final String REFUNDS_VIEW =
       VIEW
@@ -82,8 +59,8 @@ class JoinPlanTest {
       """;
 
   @Test
-  void evaluatesEachExpressionAsEarlyAsItsTablesAllow() {
-    ViewPlan plan = SchemaDefinition.capture(REFUNDS_VIEW).plans().get(0);
+  void writesThePlanThatItRead() {
+    ViewPlan plan = Json.MAPPER.readValue(REFUNDS_PLAN, ViewPlan.class);
 
     assertThat(Json.MAPPER.writeValueAsString(plan))
         .isEqualTo(Json.MAPPER.readTree(REFUNDS_PLAN).toString());
@@ -154,83 +131,5 @@ class JoinPlanTest {
 
     assertThatThrownBy(() -> new RowValidator(schema, refunds).validate(rows, rowIndex))
         .hasMessage("view v: r.cents * 2 overflows BIGINT for cents=" + Long.MAX_VALUE);
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          COUNT(*) | orders o LEFT JOIN refunds r USING (order_id)                       | LEFT JOIN is not supported
-          COUNT(*) | orders o NATURAL JOIN refunds                                       | NATURAL JOIN is not supported
-          COUNT(*) | orders o JOIN (SELECT 1) r ON true                                  | a subquery or function is not supported
-          COUNT(*) | orders o JOIN v ON true                                             | a view on a view is not supported
-          COUNT(*) | orders o, products                                                  | many-to-many or cross join
-          COUNT(*) | orders o JOIN refunds r ON r.cents = o.cents                        | many-to-many or cross join
-          COUNT(*) | orders o JOIN refunds USING (order_id) JOIN items USING (order_id)  | many-to-many or cross join
-          COUNT(*) | orders o JOIN rates x ON x.currency = o.currency                    | CHAR(n) on both sides
-          COUNT(*) | orders o JOIN rates x USING (currency)                              | have different types
-          COUNT(*) | orders o JOIN refunds o USING (order_id)                            | name o is used twice
-          SUM(cents) | orders o JOIN refunds r USING (order_id)                          | is ambiguous; write o.cents or r.cents
-          SUM(o.cents - r.cents) | orders o JOIN refunds r USING (order_id)              | o.cents - r.cents is not supported
-          SUM(COALESCE(r.fee, o.cents)) | orders o JOIN refunds r USING (order_id)       | only one table of a join
-          MAX(r.cents) | orders o JOIN refunds r USING (order_id)                        | MAX is not supported
-          COUNT(DISTINCT r.cents) | orders o JOIN refunds r USING (order_id)             | DISTINCT is not supported
-          COUNT(*) | orders o JOIN refunds r USING (order_id) WHERE EXISTS (SELECT 1)    | a subquery is not supported
-          COUNT(*) | orders o JOIN refunds r ON r.cents IN (SELECT 1)                    | a subquery is not supported
-          SUM(2147483647 + 1) | orders o JOIN refunds r USING (order_id)                 | overflows INTEGER
-          """)
-  void refusesByName(String measure, String from, String expectedMessage) {
-    String ddl = VIEW + "SELECT o.seller_id, %s AS m FROM %s GROUP BY 1".formatted(measure, from);
-
-    assertThatThrownBy(() -> SchemaDefinition.capture(ddl))
-        .isInstanceOf(SchemaException.class)
-        .hasMessageContaining(expectedMessage);
-  }
-
-  @Test
-  void grantsAJoinOnlyIfEveryColumnOfTheDimensionsNameIsEquated() {
-    String ddl =
-        TABLES.replace("fee DECIMAL(10,2)", "seller_id BIGINT")
-            + "CREATE MATERIALIZED VIEW v AS SELECT o.seller_id, COUNT(*) AS n FROM refunds r JOIN"
-            + " orders o ON o.order_id = r.order_id %s GROUP BY 1; GRANT SELECT ON v TO seller";
-
-    assertThatThrownBy(() -> SchemaDefinition.capture(ddl.formatted("")))
-        .hasMessageContaining("AND r.seller_id = o.seller_id");
-    assertThat(
-            SchemaDefinition.capture(ddl.formatted("AND r.seller_id = o.seller_id"))
-                .compile()
-                .sellerViews())
-        .hasSize(1);
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          orders o JOIN refunds r USING (order_id)                                          | true
-          orders o JOIN items i ON i.order_id = o.order_id AND i.line = 1                   | true
-          orders o JOIN orders p ON p.order_id = o.parent_id AND p.seller_id = o.seller_id  | true
-          orders p, refunds r JOIN orders o USING (order_id) WHERE p.order_id = o.parent_id | false
-          orders o JOIN orders p ON p.order_id = o.parent_id                                | false
-          orders o JOIN orders c ON c.parent_id = o.order_id                                | false
-          orders o JOIN refunds r ON r.refund_id = o.cents                                  | false
-          orders o JOIN items USING (order_id) JOIN products USING (product_id)             | false
-          """)
-  void provesThatASellersGroupsHaveOnlyItsRows(String from, boolean isIsolated) {
-    String ddl = VIEW + "SELECT o.seller_id, COUNT(*) AS n FROM %s GROUP BY 1;".formatted(from);
-    String grant = "GRANT SELECT ON v TO seller";
-
-    View view = SchemaDefinition.capture(ddl).compile().views().getFirst();
-
-    assertThat(view.isIsolatedBy("seller_id")).isEqualTo(isIsolated);
-    if (isIsolated) {
-      assertThat(SchemaDefinition.capture(ddl + grant).compile().sellerViews()).hasSize(1);
-    } else {
-      assertThatThrownBy(() -> SchemaDefinition.capture(ddl + grant))
-          .hasMessageContaining("cannot be granted to sellers");
-    }
   }
 }

@@ -1,0 +1,250 @@
+package io.snaproll.schema;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.snaproll.schema.ViewPlan.Field;
+import io.snaproll.schema.syntax.Expression;
+import io.snaproll.schema.syntax.Expression.Call;
+import io.snaproll.schema.syntax.Expression.Slot;
+import io.snaproll.schema.syntax.Expression.StringLiteral;
+import io.snaproll.schema.syntax.Expression.TypeName;
+import io.snaproll.schema.syntax.Operator;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The arrangements of the views of one schema change. Equal ones are stored once. So are inputs of
+ * joins that differ only in columns that cannot overflow: the shared one has the columns of all.
+ * Since a later view can so widen the left input of a join, an expression names the right input's
+ * columns from {@link #RIGHT_OFFSET} until {@link #createPlan}. One thread uses it.
+ */
+final class ArrangementPool {
+  static final int RIGHT_OFFSET = 1 << 24;
+
+  /** Each stage has operator buckets of its own, and delays a snapshot. */
+  private static final int MAX_STAGE = 16;
+
+  private static final Set<Operator> INFALLIBLE_OPERATORS =
+      Set.of(Operator.UPPER, Operator.LOWER, Operator.DATE_TRUNC);
+
+  /**
+   * An arrangement without an id. The values of each branch are its fields, and then its addends.
+   *
+   * @param fixedCount the first fields, which every reader needs at those indexes
+   */
+  record Draft(
+      int keyColumnCount,
+      int fixedCount,
+      List<Field> fields,
+      boolean isGrouped,
+      List<Measure> measures,
+      List<Branch> branches) {}
+
+  /** {@code columnIndexes} has the index in the arrangement of each field of the draft. */
+  record Placement(int id, List<Integer> columnIndexes) {}
+
+  /** A field, and its value in each branch. */
+  private record StoredColumn(Field field, List<Expression> values) {}
+
+  /** What the drafts of one arrangement have in common. */
+  private record Identity(int stage, Draft fixedPart, Set<StoredColumn> fallibleColumns) {}
+
+  private record Entry(int id, Identity identity, List<StoredColumn> extraColumns) {}
+
+  private final Map<Integer, Entry> entriesById = new HashMap<>();
+  private final Map<Identity, List<Entry>> entriesByIdentity = new HashMap<>();
+  private int nextId;
+
+  ArrangementPool(int firstId) {
+    nextId = firstId;
+  }
+
+  /** No later view shares an arrangement with an earlier one. */
+  void stopSharing() {
+    entriesByIdentity.clear();
+  }
+
+  /** Returns the first stage at which the rows of {@code draft} are available. */
+  int findMinStage(Draft draft) {
+    return 1
+        + draft.branches().stream()
+            .flatMap(branch -> streamInputs(branch.source()))
+            .mapToInt(entry -> entry.identity().stage())
+            .max()
+            .orElse(0);
+  }
+
+  int addDraft(Draft draft) {
+    return addDraft(draft, findMinStage(draft), 0).id();
+  }
+
+  /** Returns an arrangement at {@code stage} that has another id than {@code excludedId}. */
+  Placement addDraft(Draft draft, int stage, int excludedId) {
+    if (stage > MAX_STAGE) {
+      throw new SchemaException(
+          "the view exceeds the limit of %d joins and aggregations in sequence"
+              .formatted(MAX_STAGE));
+    }
+    List<StoredColumn> extraColumns =
+        IntStream.range(draft.fixedCount(), draft.fields().size())
+            .mapToObj(
+                i ->
+                    new StoredColumn(
+                        Fields.withName(draft.fields().get(i), ""),
+                        draft.branches().stream().map(branch -> branch.values().get(i)).toList()))
+            .toList();
+    Identity identity =
+        new Identity(
+            stage,
+            removeExtraColumns(draft),
+            extraColumns.stream()
+                .filter(column -> column.values().stream().anyMatch(ArrangementPool::canOverflow))
+                .collect(Collectors.toSet()));
+    List<Entry> entries = entriesByIdentity.computeIfAbsent(identity, _ -> new ArrayList<>());
+    if (entries.stream().allMatch(entry -> entry.id() == excludedId)) {
+      entries.add(new Entry(nextId++, identity, new ArrayList<>()));
+      entriesById.put(entries.getLast().id(), entries.getLast());
+    }
+    Entry entry = entries.getFirst().id() == excludedId ? entries.getLast() : entries.getFirst();
+    List<Integer> indexes =
+        new ArrayList<>(IntStream.range(0, draft.fixedCount()).boxed().toList());
+    for (StoredColumn column : extraColumns) {
+      indexes.add(draft.fixedCount() + Expressions.addIfAbsent(entry.extraColumns(), column));
+    }
+    return new Placement(entry.id(), indexes);
+  }
+
+  /** Returns the plan that ends in {@code output}, with the arrangements as they are now. */
+  ViewPlan createPlan(ViewPlan.Output output) {
+    Map<Integer, ViewPlan.Arrangement> arrangements = new TreeMap<>();
+    List<ViewPlan.Flow> flows = resolveFlows(output.flows(), arrangements);
+    return new ViewPlan(
+        ViewPlan.CURRENT_VERSION,
+        List.copyOf(arrangements.values()),
+        new ViewPlan.Output(
+            output.dimensions(),
+            output.declaredDimensionCount(),
+            output.measures(),
+            flows,
+            output.shardDimensionIndex(),
+            output.unitDimensionIndex(),
+            output.rangeDimensionIndex(),
+            output.isolatingDimensions()));
+  }
+
+  /** Adds what the flows read to {@code arrangements}. */
+  private List<ViewPlan.Flow> resolveFlows(
+      List<ViewPlan.Flow> flows, Map<Integer, ViewPlan.Arrangement> arrangements) {
+    List<ViewPlan.Flow> result = new ArrayList<>();
+    for (ViewPlan.Flow flow : flows) {
+      for (Entry entry : streamInputs(flow.source()).toList()) {
+        if (!arrangements.containsKey(entry.id())) {
+          arrangements.put(entry.id(), createArrangement(entry, arrangements));
+        }
+      }
+      result.add(
+          flow.source() instanceof ViewPlan.Join join
+              ? resolveJoinFlow(flow, join, requireNonNull(arrangements.get(join.leftId())))
+              : flow);
+    }
+    return List.copyOf(result);
+  }
+
+  private static ViewPlan.Flow resolveJoinFlow(
+      ViewPlan.Flow flow, ViewPlan.Join join, ViewPlan.Arrangement left) {
+    int distance = left.fields().size() + left.measures().size() - RIGHT_OFFSET;
+    UnaryOperator<Scalar> resolver =
+        scalar ->
+            new Scalar(
+                scalar
+                    .expression()
+                    .replace(
+                        node ->
+                            node instanceof Slot(int index) && index >= RIGHT_OFFSET
+                                ? new Slot(index + distance)
+                                : null));
+    return new ViewPlan.Flow(
+        new ViewPlan.Join(
+            join.type(),
+            join.leftId(),
+            join.rightId(),
+            resolver.apply(join.condition()),
+            join.pairBudget()),
+        resolver.apply(flow.filter()),
+        flow.columns().stream().map(resolver).toList(),
+        flow.addends().stream().map(resolver).toList());
+  }
+
+  private ViewPlan.Arrangement createArrangement(
+      Entry entry, Map<Integer, ViewPlan.Arrangement> arrangements) {
+    Draft draft = entry.identity().fixedPart();
+    List<Field> fields =
+        Expressions.concat(
+            draft.fields(), Lists.transform(entry.extraColumns(), StoredColumn::field));
+    List<ViewPlan.Flow> flows = new ArrayList<>();
+    for (Branch branch : draft.branches()) {
+      List<Expression> values = new ArrayList<>(branch.values());
+      entry.extraColumns().forEach(column -> values.add(column.values().get(flows.size())));
+      flows.add(new Branch(branch.source(), branch.filters(), values).toFlow(fields.size()));
+    }
+    return new ViewPlan.Arrangement(
+        entry.id(),
+        entry.identity().stage(),
+        draft.keyColumnCount(),
+        IntStream.range(0, fields.size())
+            .mapToObj(i -> Fields.withName(fields.get(i), Relation.Term.nameColumn(i)))
+            .toList(),
+        draft.isGrouped(),
+        draft.measures(),
+        resolveFlows(flows, arrangements));
+  }
+
+  private Stream<Entry> streamInputs(ViewPlan.Source source) {
+    List<Integer> ids =
+        switch (source) {
+          case ViewPlan.Scan _ -> List.of();
+          case ViewPlan.Read(int id) -> List.of(id);
+          case ViewPlan.Join join -> List.of(join.leftId(), join.rightId());
+          case ViewPlan.Extreme(int id, _) -> List.of(id);
+          case ViewPlan.Lag(int id) -> List.of(id);
+        };
+    return ids.stream().map(id -> requireNonNull(entriesById.get(id)));
+  }
+
+  private static Draft removeExtraColumns(Draft draft) {
+    int count = draft.fixedCount();
+    return new Draft(
+        draft.keyColumnCount(),
+        count,
+        draft.fields().stream().limit(count).map(field -> Fields.withName(field, "")).toList(),
+        draft.isGrouped(),
+        draft.measures(),
+        count == draft.fields().size()
+            ? draft.branches()
+            : draft.branches().stream()
+                .map(b -> new Branch(b.source(), b.filters(), b.values().subList(0, count)))
+                .toList());
+  }
+
+  private static boolean canOverflow(Expression expression) {
+    return expression.contains(
+        node ->
+            node instanceof Call call
+                && !call.operator().isCondition()
+                && !INFALLIBLE_OPERATORS.contains(call.operator())
+                && !(call.operator() == Operator.CAST
+                    && call.getOperand(1) instanceof TypeName type
+                    && type.name().equals("date"))
+                && !(call.operator() == Operator.AT_TIME_ZONE
+                    && call.getOperand(1) instanceof StringLiteral));
+  }
+}

@@ -1,0 +1,126 @@
+package io.snaproll.schema;
+
+import io.snaproll.schema.Relation.Aggregate;
+import io.snaproll.schema.Relation.Term;
+import io.snaproll.schema.ViewPlan.Field;
+import io.snaproll.schema.syntax.Expression;
+import io.snaproll.schema.syntax.Expression.NullLiteral;
+import io.snaproll.schema.syntax.Expression.Slot;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the expressions and aggregates of a {@link Relation} their types. One thread uses it. */
+final class TermCompiler {
+  static final Term TRUE =
+      new Term(
+          Expressions.TRUE,
+          new Formula.Constant(ColumnType.BOOLEAN, 1L),
+          new Field("", ColumnType.BOOLEAN, false, TextType.TEXT, 1));
+
+  /** As in PostgreSQL, a bare NULL is text, unless a UNION gives it another type. */
+  private static final Expression TEXT_NULL =
+      Expressions.createCast(new NullLiteral(), ColumnType.VARCHAR);
+
+  private final ZoneResolver zones;
+  private final int ddlVersion;
+  private boolean isPortable = true;
+
+  TermCompiler(ZoneResolver zones, int ddlVersion) {
+    this.zones = zones;
+    this.ddlVersion = ddlVersion;
+  }
+
+  static boolean isNull(Expression expression) {
+    return expression.equals(TEXT_NULL);
+  }
+
+  /** Returns whether DuckDB evaluates the SQL of all terms so far as their formulas say. */
+  boolean isPortable() {
+    return isPortable;
+  }
+
+  Row openRow(List<Field> fields) {
+    return new Row(fields);
+  }
+
+  /**
+   * A sum that PostgreSQL makes a {@code numeric} is a DECIMAL, so that no quotient of it is
+   * truncated.
+   */
+  Aggregate createAggregate(
+      Aggregate.Function function, Term argument, boolean canBeEmpty, String sql) {
+    Field field = argument.field();
+    ColumnType type = field.type();
+    boolean isCount =
+        function == Aggregate.Function.COUNT || function == Aggregate.Function.COUNT_DISTINCT;
+    boolean isExtreme = function == Aggregate.Function.MIN || function == Aggregate.Function.MAX;
+    if (!isCount && !type.isNumeric() && !(isExtreme && type.isTemporal())) {
+      throw new SchemaException(
+          "%s is not supported for type %s; expected a number%s"
+              .formatted(sql, type, isExtreme ? ", a date or a timestamp" : ""));
+    }
+    ColumnType resultType =
+        switch (function) {
+          case COUNT, COUNT_DISTINCT -> ColumnType.BIGINT;
+          case MIN, MAX -> type;
+          case SUM ->
+              type.isInteger() && !type.equals(ColumnType.BIGINT)
+                  ? ColumnType.BIGINT
+                  : TypeRules.createWideDecimal(type.scale());
+          case AVG -> TypeRules.createWideDecimal(type.scale() + Measure.AVERAGE_EXTRA_SCALE);
+        };
+    boolean nullable = !isCount && (canBeEmpty || field.nullable());
+    long bucketWidth = isExtreme ? field.bucketWidth() : 1;
+    return new Aggregate(
+        function, argument, new Field(sql, resultType, nullable, TextType.TEXT, bucketWidth));
+  }
+
+  /** Compiles expressions over one row. */
+  final class Row {
+    private final List<Field> fields;
+    private final ExpressionCompiler compiler;
+
+    private Row(List<Field> fields) {
+      this.fields = fields;
+      compiler = new ExpressionCompiler(Scope.ofPositions(fields), zones, ddlVersion);
+    }
+
+    Term compileCondition(Expression expression) {
+      return createTerm(expression, compiler.compileCondition(expression));
+    }
+
+    Term compileValue(Expression expression) {
+      Expression typed = expression instanceof NullLiteral ? TEXT_NULL : expression;
+      return createTerm(typed, compiler.compileValue(typed));
+    }
+
+    /** Returns the unscaled value of a number that reads no column, or null for NULL. */
+    @Nullable Long evaluateConstant(Expression expression) {
+      Register result = new Register();
+      RowBatch rows = new RowBatch(Table.describeRows(compiler.scope), 0);
+      try {
+        return compiler.compileValue(expression).evaluator().evaluate(rows, 0, result)
+            ? result.number
+            : null;
+      } catch (ArithmeticException e) {
+        throw new SchemaException(String.valueOf(e.getMessage()));
+      }
+    }
+
+    private Term createTerm(Expression expression, TypedExpression value) {
+      isPortable &= !compiler.padding.hasTrimmedText() && ExpressionCompiler.isPortable(expression);
+      TextType textType = compiler.padding.findType(value.formula());
+      return new Term(
+          expression,
+          value.formula(),
+          new Field(
+              expression instanceof Slot(int index)
+                  ? fields.get(index).name()
+                  : expression.getSource().toString(),
+              value.type(),
+              value.nullable(),
+              textType.kind() == TextType.Kind.LITERAL ? TextType.TEXT : textType,
+              value.bucketWidth()));
+    }
+  }
+}

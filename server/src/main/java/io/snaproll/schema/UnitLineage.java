@@ -1,0 +1,223 @@
+package io.snaproll.schema;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.snaproll.schema.Relation.Aggregate;
+import io.snaproll.schema.Relation.Term;
+import io.snaproll.schema.ViewPlan.JoinType;
+import io.snaproll.schema.syntax.Expression;
+import io.snaproll.schema.syntax.Expression.Call;
+import io.snaproll.schema.syntax.Expression.Slot;
+import io.snaproll.schema.syntax.Expression.StringLiteral;
+import io.snaproll.schema.syntax.Operator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the amounts of views that have a {@code unit_column} through a view on them, and refuses
+ * one that adds amounts of different units. One thread uses it.
+ */
+final class UnitLineage {
+  /**
+   * The expressions that give the unit of an amount in its row; a text literal if all rows have the
+   * same. None is left once the unit's column is dropped.
+   */
+  private record Unit(Set<Expression> values) {
+    Unit intersect(Unit other) {
+      return new Unit(Set.copyOf(Sets.intersection(values, other.values)));
+    }
+
+    boolean isConstant() {
+      return values.stream().anyMatch(StringLiteral.class::isInstance);
+    }
+
+    /** Returns this unit over the row whose columns are {@code columns}. */
+    Unit project(List<Expression> columns) {
+      Set<Expression> result = new HashSet<>(Sets.filter(values, StringLiteral.class::isInstance));
+      for (int i = 0; i < columns.size(); i++) {
+        if (values.contains(columns.get(i))) {
+          result.add(new Slot(i));
+        }
+      }
+      return new Unit(result);
+    }
+  }
+
+  private final IdentityHashMap<Relation, ViewDeclaration> parents = new IdentityHashMap<>();
+
+  private UnitLineage(ViewDeclaration view) {
+    view.parents().forEach(parent -> parents.put(parent.relation(), parent));
+  }
+
+  /**
+   * Returns the index among all columns of the view's unit, or -1. Without the option, it is the
+   * dimension that has the unit of its parents' amounts.
+   */
+  static int resolveUnitColumn(ViewDeclaration view) {
+    ViewOutputs outputs = new ViewOutputs(view.relation());
+    List<Integer> dimensions = outputs.dimensionIndexes();
+    List<String> names = dimensions.stream().map(i -> outputs.getField(i).name()).toList();
+    int optionIndex = ViewStatement.resolveOption(view.options(), ViewStatement.UNIT_OPTION, names);
+    int unitIndex = optionIndex < 0 ? -1 : dimensions.get(optionIndex);
+    Map<Integer, Unit> units = new UnitLineage(view).findUnits(view.relation());
+    for (int index : outputs.measureIndexes()) {
+      Unit unit = units.get(index);
+      if (unit == null || unit.isConstant()) {
+        continue;
+      }
+      unitIndex =
+          (unitIndex < 0 ? dimensions.stream() : Stream.of(unitIndex))
+              .filter(dimension -> unit.values().contains(new Slot(dimension)))
+              .findFirst()
+              .orElseThrow(() -> createError(outputs.getField(index).name()));
+    }
+    return unitIndex;
+  }
+
+  private static SchemaException createError(CharSequence sql) {
+    return new SchemaException(
+        sql
+            + " would add amounts of different units. Keep the unit_column of the view that they"
+            + " come from, as this view's own; or convert them, as in convert_unit(amount, rate,"
+            + " 'USD')");
+  }
+
+  /** Returns the unit of each column that is an amount, by index. */
+  private Map<Integer, Unit> findUnits(Relation relation) {
+    ViewDeclaration parent = parents.get(relation);
+    if (parent != null) {
+      return findParentUnits(parent);
+    }
+    return switch (relation) {
+      case Relation.TableRows _ -> Map.of();
+      case Relation.Select select -> findSelectedUnits(select);
+      case Relation.Group group -> findGroupedUnits(group);
+      case Relation.Join join -> findJoinedUnits(join);
+      case Relation.Union union -> {
+        Map<Integer, Unit> units = new HashMap<>();
+        for (Relation input : union.inputs()) {
+          findUnits(input).forEach((index, unit) -> units.merge(index, unit, Unit::intersect));
+        }
+        yield units;
+      }
+    };
+  }
+
+  private static Map<Integer, Unit> findParentUnits(ViewDeclaration parent) {
+    int unitIndex = resolveUnitColumn(parent);
+    if (unitIndex < 0) {
+      return new UnitLineage(parent).findUnits(parent.relation());
+    }
+    Unit unit = new Unit(Set.of(new Slot(unitIndex)));
+    return Maps.toMap(
+        new ViewOutputs(parent.relation()).findAmounts().stream().boxed().toList(), _ -> unit);
+  }
+
+  private Map<Integer, Unit> findSelectedUnits(Relation.Select select) {
+    Map<Integer, Unit> inputUnits =
+        addEqualValues(findUnits(select.input()), select.input(), select.filter());
+    List<Expression> columns = Term.listExpressions(select.values());
+    Map<Integer, Unit> units = new HashMap<>();
+    for (int i = 0; i < columns.size(); i++) {
+      Unit unit = findUnit(columns.get(i), inputUnits);
+      if (unit != null) {
+        units.put(i, unit.project(columns));
+      }
+    }
+    return units;
+  }
+
+  private Map<Integer, Unit> findGroupedUnits(Relation.Group group) {
+    Map<Integer, Unit> inputUnits = findUnits(group.input());
+    List<Expression> keys = Term.listExpressions(group.keys());
+    Map<Integer, Unit> units = new HashMap<>();
+    for (int i = 0; i < keys.size() + group.aggregates().size(); i++) {
+      Aggregate aggregate = i < keys.size() ? null : group.aggregates().get(i - keys.size());
+      Unit unit =
+          findUnit(aggregate == null ? keys.get(i) : aggregate.argument().expression(), inputUnits);
+      if (unit != null && (aggregate == null || !aggregate.isCount())) {
+        units.put(i, unit.project(keys));
+        if (aggregate != null && unit.project(keys).values().isEmpty()) {
+          throw createError(aggregate.field().name());
+        }
+      }
+    }
+    return units;
+  }
+
+  private Map<Integer, Unit> findJoinedUnits(Relation.Join join) {
+    int offset = join.left().fields().size();
+    Map<Integer, Unit> rightUnits = new HashMap<>();
+    findUnits(join.right())
+        .forEach(
+            (index, unit) ->
+                rightUnits.put(
+                    offset + index,
+                    new Unit(
+                        unit.values().stream()
+                            .map(value -> Expressions.shiftSlots(value, offset))
+                            .collect(Collectors.toSet()))));
+    Map<Integer, Unit> units = new HashMap<>(findUnits(join.left()));
+    if (join.type() == JoinType.LEFT) {
+      units.putAll(addEqualValues(rightUnits, join, join.condition()));
+      return units;
+    }
+    units.putAll(rightUnits);
+    if (join.type() == JoinType.INNER) {
+      return addEqualValues(units, join, join.condition());
+    }
+    List<List<Expression>> pairs = findEqualities(join, join.condition()).listPairs();
+    units.replaceAll(
+        (_, unit) -> {
+          Set<Expression> values = new HashSet<>(unit.values());
+          pairs.stream()
+              .filter(pair -> pair.stream().allMatch(Slot.class::isInstance))
+              .filter(pair -> pair.stream().anyMatch(unit.values()::contains))
+              .forEach(pair -> values.add(new Call(Operator.COALESCE, pair, "")));
+          return new Unit(values);
+        });
+    return units;
+  }
+
+  private static Map<Integer, Unit> addEqualValues(
+      Map<Integer, Unit> units, Relation row, Term condition) {
+    Equalities equalities = findEqualities(row, condition);
+    return Map.copyOf(
+        Maps.transformValues(units, unit -> new Unit(equalities.findEqualValues(unit.values()))));
+  }
+
+  private static Equalities findEqualities(Relation row, Term condition) {
+    return new Equalities(row.fields(), Expressions.splitConditions(condition.expression()));
+  }
+
+  /** Returns null unless {@code value} is an amount. */
+  private static @Nullable Unit findUnit(Expression value, Map<Integer, Unit> columnUnits) {
+    if (!(value instanceof Call call)) {
+      return value instanceof Slot(int index) ? columnUnits.get(index) : null;
+    }
+    List<Unit> units =
+        call.operands().stream()
+            .map(operand -> findUnit(operand, columnUnits))
+            .filter(Objects::nonNull)
+            .toList();
+    if (call.operator() == Operator.CONVERT_UNIT) {
+      return new Unit(Set.of(call.getOperand(2)));
+    }
+    if (units.isEmpty() || call.operator().isCondition()) {
+      return null;
+    }
+    Unit common = units.stream().reduce(Unit::intersect).orElseThrow();
+    if (units.size() > 1 && common.values().isEmpty()) {
+      throw createError(call.getSource());
+    }
+    return common;
+  }
+}
