@@ -300,6 +300,11 @@ paths:
           description: Comma-separated dimensions to keep. The default is all; empty gives one total row.
           schema: { type: string }
           example: day,currency
+        - name: measures
+          in: query
+          description: Comma-separated measures to return. The default is all. A measure that is not exact under group_by gets 400.
+          schema: { type: string }
+          example: order_count,net_cents
         - name: order_by
           in: query
           description: Comma-separated columns; a leading - is descending.
@@ -701,7 +706,7 @@ components:
                 type: array
                 items:
                   type: object
-                  required: [name, schema_version, state, backfill_percent, first_snapshot_id, failure]
+                  required: [name, schema_version, state, backfill_percent, first_snapshot_id, failure, dimensions, measures]
                   properties:
                     name: { type: string }
                     schema_version: { $ref: "#/components/schemas/Count" }
@@ -709,6 +714,28 @@ components:
                     backfill_percent: { type: integer, minimum: 0, maximum: 100 }
                     first_snapshot_id: { type: [integer, "null"], format: int64 }
                     failure: { type: [string, "null"] }
+                    dimensions:
+                      type: array
+                      items:
+                        type: object
+                        required: [name, type, nullable]
+                        properties:
+                          name: { type: string }
+                          type: { type: string }
+                          nullable: { type: boolean }
+                    measures:
+                      type: array
+                      items:
+                        type: object
+                        required: [name, type, nullable, rule]
+                        properties:
+                          name: { type: string }
+                          type: { type: string }
+                          nullable: { type: boolean }
+                          rule:
+                            description: How the measure combines under a coarser group_by.
+                            type: string
+                            enum: [sum, average, minimum, maximum, distinct_count, none]
               seller_views:
                 description: The names of the views that are granted to the role seller.
                 type: array
@@ -820,7 +847,7 @@ components:
               status: { type: integer }
               code:
                 type: string
-                enum: [invalid_request, unauthenticated, forbidden, not_found, method_not_allowed, conflict, snapshot_expired, too_large, unprocessable, overloaded, internal, unavailable]
+                enum: [invalid_request, unauthenticated, forbidden, not_found, method_not_allowed, conflict, snapshot_expired, too_large, unprocessable, overloaded, internal, unavailable, view_overflow, view_failed]
               detail: { type: string }
 
   schemas:

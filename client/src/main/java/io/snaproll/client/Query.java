@@ -64,9 +64,14 @@ public final class Query {
     return addParameter(dimension + ".lt", value);
   }
 
-  /** Sums over the other dimensions. Without any, the result is one total row. */
+  /** Combines the groups over the other dimensions. Without any, the result is one total row. */
   public Query groupBy(String... dimensions) {
     return addParameter("group_by", String.join(",", dimensions));
+  }
+
+  /** Returns only these measures, as a grouping needs under which the others are not exact. */
+  public Query measures(String... measures) {
+    return addParameter("measures", String.join(",", measures));
   }
 
   /** Orders by these columns; a leading {@code -} is descending. */

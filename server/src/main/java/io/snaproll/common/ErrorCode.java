@@ -15,7 +15,13 @@ public enum ErrorCode {
   UNPROCESSABLE(422),
   OVERLOADED(429),
   INTERNAL(500),
-  UNAVAILABLE(503);
+  UNAVAILABLE(503),
+
+  /** A row that the read covers overflowed in its view; an amendment of the row removes it. */
+  VIEW_OVERFLOW(409),
+
+  /** The view is no longer maintained, and has to be replaced. */
+  VIEW_FAILED(409);
 
   private final int httpStatus;
 

@@ -71,7 +71,8 @@ public final class CombinedTotals {
         return null;
       }
       try {
-        sum.addTable(shard.openReader(layout.view(), true, TimeRanges.of(null), snapshotId));
+        sum.addTable(
+            shard.openReader(layout.view(), true, TimeRanges.REAL_AND_RESERVED, snapshotId));
       } catch (MissingExtentException e) {
         return null;
       }

@@ -26,6 +26,14 @@ public sealed interface DimensionFilter {
     }
   }
 
+  /** Matches NULL and the values of {@code range}. Only a hidden dimension has this filter. */
+  record NullOr(Range range) implements DimensionFilter {
+    @Override
+    public boolean matches(DimensionValue value) {
+      return value.isNull() || range.matches(value);
+    }
+  }
+
   /** One end of a {@link Range}. */
   record Bound(DimensionValue value, boolean inclusive) {}
 }

@@ -127,6 +127,12 @@ final class HeapReader extends TableReader {
   }
 
   @Override
+  boolean hasReservedPages() {
+    return table.cells().pages().firstKey() < TimeRanges.MIN_TIME
+        || table.excess().pages().firstKey() < TimeRanges.MIN_TIME;
+  }
+
+  @Override
   TableLayout layout() {
     return table.layout();
   }

@@ -172,6 +172,11 @@ final class LayeredReader extends TableReader {
   }
 
   @Override
+  boolean hasReservedPages() {
+    return overlay.hasReservedPages() || base.hasReservedPages();
+  }
+
+  @Override
   TableLayout layout() {
     return overlay.layout();
   }

@@ -1,6 +1,7 @@
 package io.snaproll.rollup;
 
 import io.snaproll.change.DimensionValue;
+import io.snaproll.common.RequestException;
 import org.jspecify.annotations.Nullable;
 
 /** Some distinct series of the table that {@code reader} reads. */
@@ -12,6 +13,7 @@ public record SeriesSelection(TableReader reader, int[] series) {
    *
    * @param shards for each listed value, the shard that holds it
    * @throws SnapshotUnavailableException if a shard cannot read {@code snapshotId}
+   * @throws RequestException if the view or a selected cell has an error
    */
   public static SeriesSelection @Nullable [] selectByValue(
       Shard[] shards, DimensionValue[] values, SeriesFilter filter, long snapshotId, int maxCount) {
@@ -33,6 +35,7 @@ public record SeriesSelection(TableReader reader, int[] series) {
       if (keyBytes > TableReader.MAX_BATCH_KEY_BYTES) {
         return null;
       }
+      readers[i].checkCells(selections[i].series);
     }
     return selections;
   }

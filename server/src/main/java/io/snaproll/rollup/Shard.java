@@ -269,11 +269,23 @@ public final class Shard {
   /** Returns whether all that a scan with {@code filter} reads is known to be local. */
   public boolean isLoaded(SeriesFilter filter) {
     Table table = findTable(filter.view(), filter.totals());
-    return table == null || table.base() == null || table.base().isLoaded(filter);
+    return table == null
+        || table.base() == null
+        || (table.base().isLoaded(filter)
+            && (filter.view().errorCountIndex() < 0
+                || table.base().isLoaded(ErrorCounts.createFilter(table.layout()))));
   }
 
   /** Fetches what a scan with {@code filter} reads, in few requests. */
   public void loadPages(SeriesFilter filter, long snapshotId) throws IOException {
+    loadSelectedPages(filter, snapshotId);
+    if (filter.view().errorCountIndex() >= 0) {
+      loadSelectedPages(
+          ErrorCounts.createFilter(TableLayout.of(filter.view(), filter.totals())), snapshotId);
+    }
+  }
+
+  private void loadSelectedPages(SeriesFilter filter, long snapshotId) throws IOException {
     if (openReader(filter.view(), filter.totals(), filter.timeRanges(), snapshotId)
         instanceof LayeredReader reader) {
       reader.loadPages(filter);

@@ -78,7 +78,7 @@ public final class Slice {
 
   /**
    * Encodes the part of a base that {@code shards} hold, or returns null if it exceeds {@code
-   * maxBytes}. Any thread may call.
+   * maxBytes} or a table has an error. Any thread may call.
    *
    * @throws SnapshotUnavailableException if a shard cannot read {@code snapshotId}
    */
@@ -92,8 +92,10 @@ public final class Slice {
     SeriesFilter filter =
         new SeriesFilter(view, key.shardValue() == null, filters, TimeRanges.of(null));
     ByteWriter encoded = new ByteWriter();
-    for (TableReader reader : TableReader.openAll(shards, filter, snapshotId)) {
-      if (filter.totals() && reader.estimateCellCount() > maxBytes) {
+    for (Shard shard : shards) {
+      TableReader reader = shard.openReader(view, filter.totals(), filter.timeRanges(), snapshotId);
+      if ((filter.totals() && reader.estimateCellCount() > maxBytes)
+          || !ErrorCounts.read(shard, reader).equals(ErrorCounts.NONE)) {
         return null;
       }
       int[] series =

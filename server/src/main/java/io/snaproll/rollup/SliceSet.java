@@ -16,15 +16,18 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the changes of all shards to a node's {@link Slice}s, each change exactly once. Slices
  * only save time, so one that outgrows its share of the heap is removed, and so are all when a
- * change may have been missed. A removed slice stays readable at the snapshots that it has. The
- * writer thread of the shards owns it.
+ * change may have been missed. An error removes the slices that it concerns, so a slice has none. A
+ * removed slice stays readable at the snapshots that it has. The writer thread of the shards owns
+ * it.
  */
 public final class SliceSet {
   private static final int MAX_SLICE_SHARE_DIVISOR = 3;
@@ -32,7 +35,8 @@ public final class SliceSet {
   /**
    * @param shardPosition the index of the shard value in a series key
    */
-  private record RecordLayout(int shardPosition, long[] addends, Slice.Key totalsKey) {}
+  private record RecordLayout(
+      int shardPosition, int errorCountIndex, long[] addends, Slice.Key totalsKey) {}
 
   private final long maxBytes;
   private final Consumer<Slice.Key> oversizeListener;
@@ -102,6 +106,7 @@ public final class SliceSet {
         view.id(),
         new RecordLayout(
             Arrays.binarySearch(dimensions, view.shardDimensionIndex()),
+            view.errorCountIndex(),
             new long[view.accumulatorCount()],
             new Slice.Key(view.id(), null)));
     Slice slice = new Slice(schema, view, key, getSnapshotId());
@@ -237,6 +242,12 @@ public final class SliceSet {
 
   private void addChange(ChangeReader change, ByteReader keyReader, RecordLayout layout) {
     int keyLength = change.readSeriesKey();
+    if (keyLength == 0) {
+      listSlices().stream()
+          .filter(slice -> slice.getKey().viewId() == change.viewId())
+          .forEach(this::removeSlice);
+      return;
+    }
     int keyStart = change.seriesKeyOffset();
     long time = change.readTime();
     change.readAddends(layout.addends());
@@ -247,11 +258,15 @@ public final class SliceSet {
     }
     int valueStart = keyReader.position();
     Slice groups = slicesByKey.get(new Slice.Key(change.viewId(), DimensionValue.read(keyReader)));
+    Slice totals = slicesByKey.get(layout.totalsKey());
+    if (layout.errorCountIndex() >= 0 && layout.addends()[layout.errorCountIndex()] != 0) {
+      Stream.of(groups, totals).filter(Objects::nonNull).forEach(this::removeSlice);
+      return;
+    }
     if (groups != null) {
       markChanged(groups);
       groups.addChange(change.array(), keyStart, keyLength, time, layout.addends(), sign);
     }
-    Slice totals = slicesByKey.get(layout.totalsKey());
     if (totals != null) {
       markChanged(totals);
       int valueEnd = keyReader.position();

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The <em>layers</em> of a table in a chain of segments, oldest first. A cell is the sum of its
@@ -31,6 +32,9 @@ final class TableBase {
   /** By layer, and then for the overlay: by series, 1 + the unified index, or 0 if unknown. */
   private final AtomicReferenceArray<int[]> caches;
 
+  /** Null until {@link #hasReservedPages} has read the layers. */
+  private volatile @Nullable Boolean hasReservedPages;
+
   TableBase(List<SegmentTable> layers) {
     this.layers = layers;
     firstIndexes = new int[layers.size() + 1];
@@ -44,6 +48,23 @@ final class TableBase {
 
   List<SegmentTable> layers() {
     return layers;
+  }
+
+  /** Returns whether a layer has a page for {@link ErrorCounts}. */
+  boolean hasReservedPages() {
+    Boolean found = hasReservedPages;
+    if (found == null) {
+      found = false;
+      for (SegmentTable layer : layers) {
+        found |= hasReservedPages(layer, false) || hasReservedPages(layer, true);
+      }
+      hasReservedPages = found;
+    }
+    return found;
+  }
+
+  private static boolean hasReservedPages(SegmentTable layer, boolean excess) {
+    return layer.countPages(excess) > 0 && layer.getStartTime(excess, 0) < TimeRanges.MIN_TIME;
   }
 
   /** Returns the snapshot from which on the layers' cells are constant. */

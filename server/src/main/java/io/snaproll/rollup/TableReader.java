@@ -1,6 +1,7 @@
 package io.snaproll.rollup;
 
 import io.snaproll.change.DimensionValue;
+import io.snaproll.common.RequestException;
 import io.snaproll.rollup.segment.MissingExtentException;
 import java.util.Arrays;
 import java.util.List;
@@ -24,10 +25,13 @@ public abstract sealed class TableReader permits HeapReader, LayeredReader {
   @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
   private long prefetchedBits;
 
+  private boolean hasFailedRows;
+
   /**
    * Opens the table of each shard that {@code filter} applies to.
    *
    * @throws SnapshotUnavailableException if a shard cannot read {@code snapshotId}
+   * @throws RequestException if the view has a view-wide error
    */
   public static TableReader[] openAll(List<Shard> shards, SeriesFilter filter, long snapshotId) {
     return openAll(shards.toArray(Shard[]::new), NO_VALUES, filter, snapshotId);
@@ -42,8 +46,27 @@ public abstract sealed class TableReader permits HeapReader, LayeredReader {
       readers[i] =
           shards[i].openReader(filter.view(), filter.totals(), filter.timeRanges(), snapshotId);
       readers[i].prefetchedBits = bits;
+      ErrorCounts errors = ErrorCounts.read(shards[i], readers[i]);
+      errors.checkView(filter.view(), snapshotId);
+      readers[i].hasFailedRows = errors.failedRowCount() != 0;
     }
     return readers;
+  }
+
+  /** Returns whether a row overflowed in some cell, perhaps outside the time ranges. */
+  public final boolean hasFailedRows() {
+    return hasFailedRows;
+  }
+
+  /**
+   * Every read calls this for all series that it covers, those that a ranking skips included.
+   *
+   * @throws RequestException VIEW_OVERFLOW if one of their cells has a row that overflowed
+   */
+  public final void checkCells(int[] series) {
+    if (hasFailedRows) {
+      ErrorCounts.checkCells(this, series);
+    }
   }
 
   /** Returns the indexes of the matching series. A series may have no cell at this snapshot. */
@@ -112,6 +135,9 @@ public abstract sealed class TableReader permits HeapReader, LayeredReader {
   }
 
   abstract TableLayout layout();
+
+  /** Returns whether the table has a page for {@link ErrorCounts}, whatever the time ranges. */
+  abstract boolean hasReservedPages();
 
   /** Returns the reader of the part of the table that is on the heap. */
   abstract HeapReader getHeapReader();

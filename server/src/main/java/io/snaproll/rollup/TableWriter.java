@@ -15,11 +15,13 @@ final class TableWriter {
   private final Deltas excessDeltas;
   private final long[] cell;
   private final long[] oldCell;
+  private final int errorCountIndex;
   private Table table;
 
   TableWriter(Table table) {
     this.table = table;
     cell = new long[table.layout().accumulatorCount()];
+    errorCountIndex = table.layout().view().errorCountIndex();
     oldCell = new long[cell.length];
     deltas = new Deltas(cell.length);
     excessDeltas = new Deltas(cell.length);
@@ -40,11 +42,26 @@ final class TableWriter {
 
   void addChange(ChangeReader change, int keyHash) {
     int keyLength = change.readSeriesKey();
-    int seriesIndex =
-        table.dictionary().intern(change.array(), change.seriesKeyOffset(), keyLength, keyHash);
     long time = change.readTime();
     change.readAddends(cell);
-    addDelta(seriesIndex, time, cell, 0, change.isRetraction() ? -1 : 1);
+    int sign = change.isRetraction() ? -1 : 1;
+    if (keyLength == 0) {
+      addErrorCount(ErrorCounts.computeReservedTime(time), cell[0], sign);
+      return;
+    }
+    int seriesIndex =
+        table.dictionary().intern(change.array(), change.seriesKeyOffset(), keyLength, keyHash);
+    addDelta(seriesIndex, time, cell, 0, sign);
+    if (errorCountIndex >= 0 && cell[errorCountIndex] != 0) {
+      addErrorCount(ErrorCounts.FAILED_ROWS_TIME, cell[errorCountIndex], sign);
+    }
+  }
+
+  private void addErrorCount(long reservedTime, long count, int sign) {
+    long[] addends = new long[cell.length];
+    addends[0] = count;
+    int seriesIndex = table.dictionary().intern(ErrorCounts.encodeSeriesKey(table.layout()));
+    addDelta(seriesIndex, reservedTime, addends, 0, sign);
   }
 
   /** Adds the collected changes to those of {@code target}. */

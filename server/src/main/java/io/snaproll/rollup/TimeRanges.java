@@ -8,9 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A filter on the time dimension, as disjoint closed intervals in ascending order. Immutable. */
 public final class TimeRanges {
+  /** Precedes every real time. Those before it are reserved for {@link ErrorCounts}. */
+  static final long MIN_TIME = Long.MIN_VALUE / 4;
+
+  static final TimeRanges RESERVED = createInterval(Long.MIN_VALUE, MIN_TIME - 1);
+  static final TimeRanges REAL_AND_RESERVED = createInterval(Long.MIN_VALUE, NULL_TIME);
   static final TimeRanges NONE = createInterval(1, 0);
 
-  private static final TimeRanges ALL = createInterval(Long.MIN_VALUE, NULL_TIME);
+  private static final TimeRanges ALL = createInterval(MIN_TIME, NULL_TIME);
 
   private final long[] firstTimes;
   private final long[] lastTimes;
@@ -31,8 +36,12 @@ public final class TimeRanges {
       }
       case DimensionFilter.Range(var lower, var upper) ->
           createInterval(
-              lower == null ? Long.MIN_VALUE : lower.value().number() + (lower.inclusive() ? 0 : 1),
+              lower == null
+                  ? MIN_TIME
+                  : Math.max(MIN_TIME, lower.value().number() + (lower.inclusive() ? 0 : 1)),
               upper == null ? NULL_TIME - 1 : upper.value().number() - (upper.inclusive() ? 0 : 1));
+      case DimensionFilter.NullOr _ ->
+          throw new IllegalArgumentException("filter=" + filter + " is not for a time dimension");
     };
   }
 

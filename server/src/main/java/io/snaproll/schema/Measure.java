@@ -42,6 +42,10 @@ public record Measure(
     NONE
   }
 
+  public boolean isExtreme() {
+    return rule == Rule.MINIMUM || rule == Rule.MAXIMUM;
+  }
+
   /** Returns whether the value is in the view's unit, if the view has a unit dimension. */
   public boolean hasUnit() {
     return !isCount && type.isNumeric();

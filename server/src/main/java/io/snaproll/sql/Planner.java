@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import io.snaproll.query.plan.ShapeSpec;
+import io.snaproll.schema.Measure;
 import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Call;
 import io.snaproll.schema.syntax.Expression.NullLiteral;
@@ -123,14 +124,24 @@ final class Planner {
       select.streamResultExpressions().forEach(expression -> checkGrouped(expression, view));
       dimensions = select.groupKeys().stream().map(key -> ((Slot) key).index()).distinct().toList();
     }
-    return new Pushdown(view, new ShapeSpec.Columns(dimensions, translateOrder(view)), conditions);
+    List<Integer> measures =
+        view.selectMeasures(
+            column ->
+                !select.isGrouped()
+                    || select
+                        .streamResultExpressions()
+                        .anyMatch(result -> result.contains(new Slot(column)::equals)));
+    return new Pushdown(
+        view, new ShapeSpec.Columns(dimensions, measures, translateOrder(view)), conditions);
   }
 
   private void checkGrouped(Expression expression, ViewRelation view) {
     if (!(expression instanceof Call call)) {
       requireTile(!(expression instanceof Slot) || select.groupKeys().contains(expression));
     } else if (call.operator() == Operator.SUM) {
-      requireTile(view.isMeasure(call.getOperand(0)) || isLinear(call.getOperand(0), view));
+      requireTile(
+          view.isMeasure(call.getOperand(0), Measure.Rule.SUM)
+              || isLinear(call.getOperand(0), view));
     } else {
       call.operands().forEach(operand -> checkGrouped(operand, view));
     }
@@ -139,7 +150,8 @@ final class Planner {
   /** A NULL would drop the other measures of its row, so no measure here may be nullable. */
   private static boolean isLinear(Expression expression, ViewRelation view) {
     if (!(expression instanceof Call call)) {
-      return view.isMeasure(expression) && !view.isNullable(((Slot) expression).index());
+      return view.isMeasure(expression, Measure.Rule.SUM)
+          && !view.isNullable(((Slot) expression).index());
     }
     return switch (call.operator()) {
       case ADD, SUBTRACT ->

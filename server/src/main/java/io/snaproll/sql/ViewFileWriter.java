@@ -84,12 +84,12 @@ final class ViewFileWriter implements AutoCloseable {
   }
 
   private void appendMeasure(ResultRows rows, int row, Measure measure) {
-    long unscaled = rows.getUnscaledSum(row, measure);
+    long unscaled = rows.getUnscaledValue(row, measure);
     if (unscaled != ResultRows.NO_LONG) {
       appendLong(measure.type(), unscaled);
     } else {
-      BigDecimal sum = rows.getSum(row, measure);
-      appendBytes(sum == null ? NULL_FIELD : sum.toPlainString().getBytes(US_ASCII));
+      BigDecimal value = rows.getDecimal(row, measure);
+      appendBytes(value == null ? NULL_FIELD : value.toPlainString().getBytes(US_ASCII));
     }
   }
 

@@ -5,6 +5,7 @@ import static io.snaproll.query.execute.ResultRows.NO_LONG;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.query.execute.ResultRows;
 import io.snaproll.schema.Column;
+import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.Measure;
 import io.snaproll.schema.TextType;
 import io.snaproll.schema.View;
@@ -13,11 +14,12 @@ import io.snaproll.schema.syntax.Expression.Slot;
 import io.snaproll.sql.engine.EngineConnection;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A view as a relation: its dimensions, and then its measures, all of which are NUMERIC. */
+/** A view as a relation: its dimensions, and then its measures, whose numbers are NUMERIC. */
 final class ViewRelation {
   private final View view;
   private final List<ResultColumn> columns;
@@ -31,11 +33,16 @@ final class ViewRelation {
         Stream.concat(
                 IntStream.range(0, view.dimensions().size())
                     .mapToObj(i -> describeDimension(view, i)),
-                view.measures().stream().map(m -> new ResultColumn(m.name(), SqlType.NUMERIC)))
+                view.measures().stream().map(ViewRelation::describeMeasure))
             .toList();
     types = columns.stream().map(ResultColumn::type).toArray(SqlType[]::new);
     measures = view.measures().toArray(Measure[]::new);
     dimensionCount = view.dimensions().size();
+  }
+
+  private static ResultColumn describeMeasure(Measure measure) {
+    ColumnType type = measure.type();
+    return new ResultColumn(measure.name(), type.isNumeric() ? SqlType.NUMERIC : SqlType.of(type));
   }
 
   private static ResultColumn describeDimension(View view, int index) {
@@ -65,8 +72,23 @@ final class ViewRelation {
     return expression instanceof Slot(int index) && index < dimensionCount;
   }
 
-  boolean isMeasure(Expression expression) {
-    return expression instanceof Slot(int index) && index >= dimensionCount;
+  boolean isMeasure(Expression expression, Measure.Rule rule) {
+    return expression instanceof Slot(int index)
+        && index >= dimensionCount
+        && measures[index - dimensionCount].rule() == rule;
+  }
+
+  /**
+   * Returns the columns of the measures that a query should have. It always has the sums, which
+   * cost nothing, so that it shares cached results with queries that read other sums.
+   */
+  List<Integer> selectMeasures(IntPredicate isRead) {
+    return IntStream.range(dimensionCount, types.length)
+        .filter(
+            column ->
+                measures[column - dimensionCount].rule() == Measure.Rule.SUM || isRead.test(column))
+        .boxed()
+        .toList();
   }
 
   boolean isChar(int column) {
@@ -97,7 +119,13 @@ final class ViewRelation {
       @Override
       public @Nullable Object getValue(int row, int column) {
         if (column >= dimensionCount) {
-          return rows.getSum(row, measures[column - dimensionCount]);
+          BigDecimal number = rows.getDecimal(row, measures[column - dimensionCount]);
+          if (number == null || types[column] == SqlType.NUMERIC) {
+            return number;
+          }
+          return types[column] == SqlType.BOOLEAN
+              ? (Object) (number.signum() != 0)
+              : (Object) number.longValue();
         }
         DimensionValue value = rows.getDimension(row, column);
         if (value.isNull()) {
@@ -116,7 +144,9 @@ final class ViewRelation {
       public long getLong(int row, int column) {
         if (column >= dimensionCount) {
           Measure measure = measures[column - dimensionCount];
-          return measure.type().scale() == 0 ? rows.getUnscaledSum(row, measure) : NO_LONG;
+          return measure.type().scale() == 0 && types[column] != SqlType.BOOLEAN
+              ? rows.getUnscaledValue(row, measure)
+              : NO_LONG;
         }
         return column == timeColumn ? rows.getTime(row) : NO_LONG;
       }

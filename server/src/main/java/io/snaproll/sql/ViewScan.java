@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of one view that the engine gets for a statement. The engine evaluates every condition
  * again, so the shards need only return a superset: they get the conditions that the statement puts
- * on all references to the view, and sum over the dimensions that it does not need. One thread at a
- * time uses it.
+ * on all references to the view, and combine cells over the dimensions that it does not need. One
+ * thread at a time uses it.
  */
 final class ViewScan {
   private final ViewRelation relation;
@@ -98,7 +98,11 @@ final class ViewScan {
   Query buildQuery(Supplier<QueryBuilder> builders, Frame frame, ReadOptions options) {
     List<Integer> dimensions =
         new ArrayList<>(IntStream.range(0, view().dimensions().size()).boxed().toList());
-    ShapeSpec.Columns allDimensions = new ShapeSpec.Columns(List.copyOf(dimensions), List.of());
+    List<Integer> measures =
+        relation.selectMeasures(
+            column -> usage.readsColumn(column) || view().dimensions().isEmpty());
+    ShapeSpec.Columns allDimensions =
+        new ShapeSpec.Columns(List.copyOf(dimensions), measures, List.of());
     QueryBuilder builder = builders.get();
     for (int dimension : allDimensions.groupBy()) {
       List<List<DimensionCondition>> alternatives = alternativesByDimension.get(dimension);
@@ -115,14 +119,17 @@ final class ViewScan {
       if (filters.size() == alternatives.size()) {
         addUnion(builder, dimension, filters);
       }
-      if (usage.acceptsSums()
+      if (usage.acceptsCombinedRows()
           && dimension != view().unitDimensionIndex()
           && (!usage.readsColumn(dimension) || trySubstitute(dimension, filters))) {
         dimensions.removeIf(index -> index == dimension);
       }
     }
+    if (dimensions.isEmpty() && measures.isEmpty()) {
+      dimensions.add(0); // A result needs a column.
+    }
     return builder
-        .build(new ShapeSpec.Columns(dimensions, List.of()), Long.MAX_VALUE)
+        .build(new ShapeSpec.Columns(dimensions, measures, List.of()), Long.MAX_VALUE)
         .toExport(options);
   }
 
@@ -169,6 +176,8 @@ final class ViewScan {
           Stream.concat(Stream.ofNullable(range.lower()), Stream.ofNullable(range.upper()))
               .map(DimensionFilter.Bound::value)
               .toList();
+      case DimensionFilter.NullOr _ ->
+          throw new IllegalArgumentException("filter=" + filter + " is of a hidden dimension");
     };
   }
 

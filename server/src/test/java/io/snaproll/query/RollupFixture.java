@@ -142,6 +142,9 @@ public final class RollupFixture {
         case null, default -> batch.setNull(i + 2, row);
       }
     }
+    for (int i = values.length + 2; i < schema.tables().getFirst().columns().size(); i++) {
+      batch.setNull(i, row);
+    }
     Contribution contribution = new Contribution(view.output());
     return view.output().evaluate(batch, row, contribution) ? contribution : null;
   }
@@ -166,7 +169,8 @@ public final class RollupFixture {
   private void appendChanges(Object[] values, boolean retraction) {
     for (View view : schema.views()) {
       Contribution contribution = evaluateRow(view, values);
-      if (contribution != null) {
+      // RuleViews maintains the views that have a plan.
+      if (contribution != null && view.errorCountIndex() < 0) {
         changeWriter.append(view, contribution, retraction);
       }
     }

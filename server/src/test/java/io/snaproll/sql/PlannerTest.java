@@ -3,6 +3,7 @@ package io.snaproll.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.access.Caller;
+import io.snaproll.query.RuleViews;
 import io.snaproll.query.plan.QueryBuilder;
 import io.snaproll.query.plan.QueryParser;
 import io.snaproll.schema.Schema;
@@ -24,7 +25,6 @@ class PlannerTest {
               FROM t GROUP BY 1, 2, 3;\
               """)
           .compile();
-  private static final Catalog CATALOG = new Catalog(SCHEMA, SCHEMA.views());
 
   @ParameterizedTest
   @CsvSource(
@@ -45,18 +45,46 @@ class PlannerTest {
           COUNT(*) FROM v => engine
           """)
   void pushesDownWhatTheQueryPathCanDo(String sql, String expected) {
+    assertPushdown(SCHEMA, sql, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          unit, SUM(total) FROM v0 GROUP BY 1 => group_by=unit&measures=n,total
+          seller FROM v0 WHERE unit = 'USD' GROUP BY 1 => group_by=seller&measures=n,total&unit=USD
+          mean, labels FROM v0 ORDER BY mean LIMIT 3 => group_by=seller,day,unit&order_by=mean&limit=3
+          SUM(max_amount) FROM v0 GROUP BY unit => engine
+          SUM(mean) FROM v0 GROUP BY unit => engine
+          AVG(mean) FROM v0 GROUP BY unit => engine
+          SUM(labels) FROM v0 GROUP BY unit => engine
+          SUM(labels + n) FROM v0 GROUP BY unit => engine
+          SUM(squared_count) FROM v0 GROUP BY unit => engine
+          MAX(min_amount) FROM v0 GROUP BY unit => engine
+          MAX(total) FROM v0 GROUP BY unit => engine
+          """)
+  void pushesDownOnlyAnAggregateThatIsTheRuleOfItsMeasure(String sql, String expected) {
+    assertPushdown(RuleViews.compileSchema(), sql, expected);
+  }
+
+  private static void assertPushdown(Schema schema, String sql, String expected) {
+    String viewName = schema.views().getFirst().name();
     Prepared prepared =
         Prepared.tryCreate(
-            StatementParser.parseScript("SELECT " + sql).getFirst(), CATALOG, List.of());
+            StatementParser.parseScript("SELECT " + sql).getFirst(),
+            new Catalog(schema, schema.views()),
+            List.of());
     if (expected.equals("engine")) {
       assertThat(prepared).isNull();
       return;
     }
     Plan plan = prepared.plan;
     Frame frame = new Frame(Caller.LOCAL, List.of(), 0, Settings.DEFAULT, SessionZone.UTC);
-    QueryBuilder builder = new QueryParser(SCHEMA).startQuery("v", null);
+    QueryBuilder builder = new QueryParser(schema).startQuery(viewName, null);
     long endRow = Plan.evaluateCount(plan.limit(), Long.MAX_VALUE, frame);
     assertThat(plan.pushdown().buildQuery(builder, frame, endRow).text())
-        .isEqualTo("v?" + expected);
+        .isEqualTo(viewName + "?" + expected);
   }
 }

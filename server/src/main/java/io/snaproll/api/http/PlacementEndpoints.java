@@ -77,7 +77,11 @@ final class PlacementEndpoints {
             LakeConfig.formatReplicas(membership.resolveReplicaCount(config)),
             config.shardCount(),
             pendingCopyCount,
-            Lists.transform(cluster.lake().schema().views(), PlacementEndpoints::describeView),
+            Lists.transform(
+                cluster.lake().schema().views().stream()
+                    .filter(view -> !view.dimensions().isEmpty())
+                    .toList(),
+                PlacementEndpoints::describeView),
             nodes),
         (long) nodes.size() * config.shardCount() * Integer.BYTES,
         limits);

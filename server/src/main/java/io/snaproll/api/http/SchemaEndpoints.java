@@ -1,5 +1,6 @@
 package io.snaproll.api.http;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
@@ -10,7 +11,9 @@ import io.snaproll.lake.Outcome;
 import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.lake.SchemaHistory;
 import io.snaproll.runtime.WorkLimits;
+import io.snaproll.schema.Column;
 import io.snaproll.schema.DdlLimits;
+import io.snaproll.schema.Measure;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.schema.SchemaException;
@@ -48,14 +51,19 @@ final class SchemaEndpoints {
 
   record ColumnBody(String name, String type, boolean nullable) {}
 
-  /** {@code state} is ready, backfilling or failed. */
+  /** {@code rule} is the name of a {@link Measure.Rule} in lower case. */
+  record MeasureBody(String name, String type, boolean nullable, String rule) {}
+
+  /** {@code state} is ready, backfilling or failed. A failed view has no columns. */
   record ViewBody(
       String name,
       int schemaVersion,
       String state,
       int backfillPercent,
       @Nullable Long firstSnapshotId,
-      @Nullable String failure) {}
+      @Nullable String failure,
+      List<ColumnBody> dimensions,
+      List<MeasureBody> measures) {}
 
   record ChangeBody(int version, long snapshotId, String ddl) {}
 
@@ -168,38 +176,54 @@ final class SchemaEndpoints {
         limits);
   }
 
-  /** The tables are described lazily, and the DDL is shared with the catalog. */
+  /** The columns are described lazily, and the DDL is shared with the catalog. */
   private static long estimateRetainedBytes(Schema schema) {
     return (schema.views().size() + schema.version()) * LIST_ELEMENT_BYTES;
   }
 
   private static TableBody describeTable(Table table) {
-    return new TableBody(
-        table.name(),
-        Lists.transform(
-            table.columns(),
-            column -> new ColumnBody(column.name(), column.type().toString(), column.nullable())));
+    return new TableBody(table.name(), describeColumns(table.columns()));
+  }
+
+  private static List<ColumnBody> describeColumns(List<Column> columns) {
+    return Lists.transform(
+        columns,
+        column -> new ColumnBody(column.name(), column.type().toString(), column.nullable()));
+  }
+
+  private static List<MeasureBody> describeMeasures(View view) {
+    return Lists.transform(
+        view.measures(),
+        measure ->
+            new MeasureBody(
+                measure.name(),
+                measure.type().toString(),
+                measure.nonNullCountIndex() >= 0,
+                Ascii.toLowerCase(measure.rule().name())));
   }
 
   /** A view that failed is dropped, but is listed until another one takes its name. */
   private static List<ViewBody> describeViews(SchemaCatalog.Versions versions) {
     Map<String, ViewBody> viewsByName = new TreeMap<>();
     for (Backfill backfill : versions.history().backfills().values()) {
-      viewsByName.put(backfill.viewName(), describeBackfill(backfill));
+      viewsByName.put(backfill.viewName(), describeBackfill(backfill, List.of(), List.of()));
     }
     viewsByName.values().removeIf(view -> view.failure() == null);
     for (View view : versions.getLatest().views()) {
       Backfill backfill = versions.history().backfills().get(view.id());
+      List<ColumnBody> dimensions = describeColumns(view.dimensions());
       viewsByName.put(
           view.name(),
           backfill == null
-              ? new ViewBody(view.name(), 0, "ready", 100, 0L, null)
-              : describeBackfill(backfill));
+              ? new ViewBody(
+                  view.name(), 0, "ready", 100, 0L, null, dimensions, describeMeasures(view))
+              : describeBackfill(backfill, dimensions, describeMeasures(view)));
     }
     return List.copyOf(viewsByName.values());
   }
 
-  private static ViewBody describeBackfill(Backfill backfill) {
+  private static ViewBody describeBackfill(
+      Backfill backfill, List<ColumnBody> dimensions, List<MeasureBody> measures) {
     String state =
         backfill.isReady() ? "ready" : backfill.failure() == null ? "backfilling" : "failed";
     return new ViewBody(
@@ -208,6 +232,8 @@ final class SchemaEndpoints {
         state,
         backfill.computePercent(),
         backfill.isReady() ? backfill.readySnapshotId() : null,
-        backfill.failure());
+        backfill.failure(),
+        dimensions,
+        measures);
   }
 }

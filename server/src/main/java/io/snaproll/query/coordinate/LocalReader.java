@@ -225,7 +225,7 @@ final class LocalReader {
         }
         plans.add(plan);
       }
-    } catch (SnapshotUnavailableException | MissingExtentException e) {
+    } catch (RequestException | SnapshotUnavailableException | MissingExtentException e) {
       return null; // The execution refuses it.
     }
     return plans;
@@ -234,7 +234,7 @@ final class LocalReader {
   private static @Nullable PartialResult tryRank(Query query, ShardSet shards, long snapshotId) {
     try {
       return query.options().csv() ? null : shards.tryRankPart(query, snapshotId);
-    } catch (SnapshotUnavailableException | MissingExtentException e) {
+    } catch (RequestException | SnapshotUnavailableException | MissingExtentException e) {
       return null; // The execution refuses it.
     }
   }

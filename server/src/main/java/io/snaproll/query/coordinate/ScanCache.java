@@ -87,7 +87,7 @@ final class ScanCache {
   }
 
   /**
-   * A 404, a 410 or a 503 may be about the tag, the moment or the min_snapshot of the other
+   * A 404, a 409, a 410 or a 503 may be about the tag, the moment or the min_snapshot of the other
    * caller's request, which may also have been cancelled or have exceeded that caller's share.
    */
   private static boolean isShareable(
@@ -100,6 +100,8 @@ final class ScanCache {
           && code != ErrorCode.UNPROCESSABLE
           && code != ErrorCode.NOT_FOUND
           && code != ErrorCode.SNAPSHOT_EXPIRED
+          && code != ErrorCode.VIEW_OVERFLOW
+          && code != ErrorCode.VIEW_FAILED
           && (code != ErrorCode.UNAVAILABLE || entry.minSnapshot() <= options.minSnapshot());
     }
     // A caller formats a shared answer on its event loop.

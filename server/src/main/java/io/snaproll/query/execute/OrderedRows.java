@@ -28,6 +28,11 @@ public record OrderedRows(Rows rows, int[] order) {
         partials.size() == 1
             ? partials.getFirst().readRows(limits)
             : combine(query, partials, limits);
+    if (rows.size() == 0 && query.view().dimensions().isEmpty() && query.partition().index() == 0) {
+      // A view without GROUP BY has one row even without a cell. The hash of its empty key is 0.
+      rows = new Rows(query, limits);
+      rows.addRow(rows.addKey(new DimensionValue[0]), 0);
+    }
     if (exceedsJsonLimit(query, rows.size())) {
       throw new RequestException(
           ErrorCode.UNPROCESSABLE,
@@ -54,12 +59,7 @@ public record OrderedRows(Rows rows, int[] order) {
         long time = source.getTime(row);
         int targetRow =
             disjoint ? target.addRow(keyIndex, time) : aggregator.findRow(keyIndex, time);
-        for (int i = 0; i < source.accumulatorCount(); i++) {
-          int sourceIndex = source.getSumIndex(row, i);
-          int targetIndex = target.getSumIndex(targetRow, i);
-          target.sums().add(targetIndex, source.sums().getValue(sourceIndex));
-          target.sums().addCarry(targetIndex, source.sums().getCarry(sourceIndex));
-        }
+        target.combineRow(targetRow, source.sums(), source.getSumIndex(row, 0));
       }
     }
     return target;

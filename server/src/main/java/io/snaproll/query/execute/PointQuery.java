@@ -1,6 +1,7 @@
 package io.snaproll.query.execute;
 
 import io.snaproll.change.DimensionValue;
+import io.snaproll.common.RequestException;
 import io.snaproll.query.plan.Query;
 import io.snaproll.query.plan.QueryCost;
 import io.snaproll.rollup.SeriesFilter;
@@ -55,6 +56,7 @@ public final class PointQuery {
    * Looks up the series that {@code shards} have for a query, or returns null if it is a scan.
    *
    * @throws SnapshotUnavailableException if a shard cannot read {@code snapshotId}
+   * @throws RequestException if the view or a cell of the query has an error
    */
   public static @Nullable PointQuery plan(Query query, ShardSet shards, long snapshotId) {
     Shard totals = shards.findCombinedTotals(query, snapshotId);
@@ -112,7 +114,7 @@ public final class PointQuery {
 
   /** Returns null unless the order of the rows follows from that of the series and blocks. */
   @Nullable OrderedRows tryReadInOrder(Rows rows) {
-    if (!query.order().followsKeysAndTime()) {
+    if (!query.order().followsKeysAndTime() || query.view().dimensions().isEmpty()) {
       return null;
     }
     rows.setKeys(collectKeys(), seriesCount);

@@ -74,16 +74,27 @@ final class PointReader implements CellConsumer {
   int @Nullable [] tryRead(SeriesSelection[] selections) {
     boolean byTime = query.isByTime();
     boolean keysAreDistinct = rankSeries();
-    for (int i = 0; byTime && i < selections.length; i++) {
-      if (!keysAreDistinct || !selections[i].reader().hasOneTermPerCell()) {
+    boolean combinesCells = !byTime && query.combinesExtremes();
+    boolean readsCells = byTime || combinesCells;
+    for (int i = 0; readsCells && i < selections.length; i++) {
+      if ((byTime && !keysAreDistinct) || !selections[i].reader().hasOneTermPerCell()) {
         return null;
       }
     }
     for (int rank = 0; !byTime && rank < order.length; rank++) {
       rows.addRow(order[rank], 0);
     }
+    CellConsumer consumer =
+        combinesCells
+            ? new CellReader(
+                query.view(),
+                (position, _, sums, index) -> rows.combineRow(ranks[position], sums, index))
+            : this;
     CellScanner.scan(
-        selections, byTime, getBuffer(CellScanner.computeBufferLength(width, byTime)), this);
+        selections,
+        readsCells,
+        getBuffer(CellScanner.computeBufferLength(width, readsCells)),
+        consumer);
     if (!byTime) {
       return orderTotals();
     }

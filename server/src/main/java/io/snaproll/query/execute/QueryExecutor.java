@@ -14,6 +14,7 @@ import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.TableReader;
 import io.snaproll.runtime.WorkLimits;
+import io.snaproll.schema.Measure;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -49,6 +50,7 @@ final class QueryExecutor {
   private final SeriesFilter filter;
   private final Rows rows;
   private final boolean seriesLocal;
+  private final boolean combinesExtremes;
 
   /** The row that a later row must precede to be within the limit, or -1. */
   private int cutoffRow = -1;
@@ -68,6 +70,7 @@ final class QueryExecutor {
     this.filter = filter;
     this.rows = rows;
     seriesLocal = query.hasSeriesLocalRows();
+    combinesExtremes = query.combinesExtremes();
   }
 
   /**
@@ -119,6 +122,9 @@ final class QueryExecutor {
     SeriesFilter filter = query.createSeriesFilter();
     TableReader[] readers = TableReader.openAll(shards, filter, snapshotId);
     memory.addReaders(readers);
+    for (TableReader reader : readers) {
+      checkCells(reader, filter, limits);
+    }
     if (RowStream.canStream(query)
         && !filter.listsShardValues()
         && Math.min(
@@ -136,9 +142,29 @@ final class QueryExecutor {
     return new PartialResult(executor.rows);
   }
 
+  /** A failed row could belong to the result even where a limit or a bound would skip its cell. */
+  private static void checkCells(TableReader reader, SeriesFilter filter, WorkLimits limits) {
+    if (reader.hasFailedRows()) {
+      reader.forEachSeriesBatch(
+          filter,
+          series -> {
+            limits.checkActive();
+            reader.checkCells(series);
+          });
+      reader.clearSelection();
+    }
+  }
+
+  /** Returns the first column of the order if it is a sum of cells, which their bounds limit. */
+  private static RowOrder.@Nullable Key findBoundedMeasure(Query query) {
+    RowOrder.Key key = query.order().findLeadingMeasure();
+    Measure.Rule rule = key == null ? null : key.column().measure().rule();
+    return rule == Measure.Rule.SUM || rule == Measure.Rule.DISTINCT_COUNT ? key : null;
+  }
+
   /** Returns whether {@link #tryRankCheaply} can succeed for {@code query}, given suitable data. */
   static boolean mayRankCheaply(Query query) {
-    RowOrder.Key measure = query.order().findLeadingMeasure();
+    RowOrder.Key measure = findBoundedMeasure(query);
     return measure != null
         && measure.descending()
         && query.limit() <= MAX_CHEAP_RANKING_LIMIT
@@ -156,7 +182,9 @@ final class QueryExecutor {
     SeriesFilter filter = query.createSeriesFilter();
     TableReader[] readers = TableReader.openAll(shards, filter, snapshotId);
     for (TableReader reader : readers) {
-      if (!reader.isOnHeap() || reader.countTimeBuckets() > MAX_CHEAP_RANKING_BUCKET_COUNT) {
+      if (!reader.isOnHeap()
+          || reader.hasFailedRows()
+          || reader.countTimeBuckets() > MAX_CHEAP_RANKING_BUCKET_COUNT) {
         return null;
       }
     }
@@ -173,7 +201,7 @@ final class QueryExecutor {
   }
 
   private void readShards(TableReader[] readers) {
-    RowOrder.Key measure = query.order().findLeadingMeasure();
+    RowOrder.Key measure = findBoundedMeasure(query);
     if (!query.hasShardLocalRows() && readers.length == 1) {
       addRows(readers[0], streamSeries(readers[0]));
     } else if (!query.hasShardLocalRows()) {
@@ -358,9 +386,9 @@ final class QueryExecutor {
 
   private void addRows(TableReader reader, SeriesSource series) {
     int firstRow = rows.size();
-    if (seriesLocal && !query.isByTime()) {
+    if (seriesLocal && !query.isByTime() && !combinesExtremes) {
       forEachBatch(reader, series, batch -> addTotalRows(reader, batch));
-    } else if (seriesLocal && reader.hasOneTermPerCell()) {
+    } else if (seriesLocal && query.isByTime() && reader.hasOneTermPerCell()) {
       forEachBatch(reader, series, batch -> addCellRows(reader, batch));
       return;
     } else {
@@ -436,7 +464,17 @@ final class QueryExecutor {
   private void aggregateBatch(TableReader reader, int[] series, Aggregator aggregator) {
     int[] keyIndexes = findKeys(reader, series, aggregator);
     boolean byTime = query.isByTime();
-
+    if (combinesExtremes) {
+      CellReader.Target target =
+          (position, time, sums, index) -> {
+            if (query.partition().containsTime(time)) {
+              rows.combineRow(
+                  aggregator.findRow(keyIndexes[position], byTime ? time : 0), sums, index);
+            }
+          };
+      new CellReader(query.view(), target).readCells(reader, series);
+      return;
+    }
     CellConsumer consumer =
         (position, startTime, slotMask, addends, shift) ->
             aggregator.addTerms(

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the values of a result by the index of a row in its order. Immutable. */
 public final class ResultRows {
   /** Stands for a value that is NULL, text, this number itself or beyond 64 bits. */
-  public static final long NO_LONG = Long.MIN_VALUE;
+  public static final long NO_LONG = Sums.NO_LONG;
 
   private final Rows rows;
   private final int[] order;
@@ -43,27 +43,23 @@ public final class ResultRows {
     return time == NULL_TIME ? NO_LONG : time;
   }
 
-  /** Returns the unscaled value of a measure, or {@link #NO_LONG}. */
-  public long getUnscaledSum(int row, Measure measure) {
-    int index = rows.getSumIndex(order[row], measure.accumulatorIndex());
-    return isNull(row, measure) || rows.sums().getCarry(index) != 0
+  /** Returns the unscaled value of one of the result's measures, or {@link #NO_LONG}. */
+  public long getUnscaledValue(int row, Measure measure) {
+    int firstIndex = rows.getSumIndex(order[row], 0);
+    return rows.sums().isNull(measure, firstIndex)
         ? NO_LONG
-        : rows.sums().getValue(index);
+        : rows.sums().computeLong(measure, firstIndex);
   }
 
-  public @Nullable BigDecimal getSum(int row, Measure measure) {
-    long unscaled = getUnscaledSum(row, measure);
+  /** Returns the value of one of the result's measures; a time is a number, as in its type. */
+  public @Nullable BigDecimal getDecimal(int row, Measure measure) {
+    long unscaled = getUnscaledValue(row, measure);
     if (unscaled != NO_LONG) {
       return BigDecimal.valueOf(unscaled, measure.type().scale());
     }
-    int index = rows.getSumIndex(order[row], measure.accumulatorIndex());
-    return isNull(row, measure)
+    int firstIndex = rows.getSumIndex(order[row], 0);
+    return rows.sums().isNull(measure, firstIndex)
         ? null
-        : new BigDecimal(rows.sums().toBigInteger(index), measure.type().scale());
-  }
-
-  private boolean isNull(int row, Measure measure) {
-    return measure.nonNullCountIndex() >= 0
-        && rows.sums().getValue(rows.getSumIndex(order[row], measure.nonNullCountIndex())) == 0;
+        : rows.sums().computeDecimal(measure, firstIndex);
   }
 }

@@ -113,9 +113,10 @@ record RowSorter(RowOrder rowOrder) {
       case MEASURE ->
           rows.sums()
               .compare(
-                  rows.getSumIndex(left, column.index()),
+                  column.measure(),
+                  rows.getSumIndex(left, 0),
                   rightRows.sums(),
-                  rightRows.getSumIndex(right, column.index()));
+                  rightRows.getSumIndex(right, 0));
     };
   }
 }

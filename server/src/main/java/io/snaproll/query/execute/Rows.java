@@ -301,6 +301,11 @@ public final class Rows {
     return row * accumulatorCount + accumulatorIndex;
   }
 
+  /** Combines the cell or row whose sums start at {@code sourceIndex} into {@code row}. */
+  void combineRow(int row, Sums source, int sourceIndex) {
+    sums.combineRow(query.shape().layout(), getSumIndex(row, 0), source, sourceIndex);
+  }
+
   boolean hasLiveRows(int row) {
     return sums.getValue(getSumIndex(row, 0)) > 0;
   }
@@ -309,7 +314,7 @@ public final class Rows {
     return switch (column.kind()) {
       case KEY -> getValue(row, column).isNull();
       case TIME -> times[row] == NULL_TIME;
-      case MEASURE -> sums.isNull(column, getSumIndex(row, 0));
+      case MEASURE -> sums.isNull(column.measure(), getSumIndex(row, 0));
     };
   }
 

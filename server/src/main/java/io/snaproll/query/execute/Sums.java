@@ -1,7 +1,12 @@
 package io.snaproll.query.execute;
 
-import io.snaproll.query.plan.ResultColumn;
+import com.google.common.math.BigIntegerMath;
+import com.google.common.math.LongMath;
+import io.snaproll.query.plan.RowLayout;
+import io.snaproll.schema.Measure;
+import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.Arrays;
 
 /**
@@ -9,10 +14,20 @@ import java.util.Arrays;
  * the carry is 0 exactly when the sum fits a long. The carries are allocated at the first overflow.
  */
 public final class Sums {
+  /** Stands for a value that is this number itself or beyond 64 bits. */
+  public static final long NO_LONG = Long.MIN_VALUE;
+
   private static final long[] EMPTY = {};
+  private static final long AVERAGE_FACTOR = Math.powExact(10L, Measure.AVERAGE_EXTRA_SCALE);
+  private static final long MAX_SCALED_OPERAND = Long.MAX_VALUE / AVERAGE_FACTOR - 1;
 
   private long[] values = EMPTY;
   private long[] carries = EMPTY;
+
+  /** Makes {@code addends} the sums, without copying them. These have no carries. */
+  void wrap(long[] addends) {
+    values = addends;
+  }
 
   /** Changes the capacity; added sums are 0. */
   void resize(int capacity) {
@@ -34,9 +49,75 @@ public final class Sums {
   }
 
   /** Returns whether a measure is NULL in the row whose sums start at {@code firstIndex}. */
-  public boolean isNull(ResultColumn measure, int firstIndex) {
+  public boolean isNull(Measure measure, int firstIndex) {
     return measure.nonNullCountIndex() >= 0
         && values[firstIndex + measure.nonNullCountIndex()] == 0;
+  }
+
+  /** Returns the unscaled value of a measure that is not NULL, or {@link #NO_LONG}. */
+  public long computeLong(Measure measure, int firstIndex) {
+    int index = firstIndex + measure.accumulatorIndex();
+    if (getCarry(index) != 0) {
+      return NO_LONG;
+    }
+    if (measure.rule() != Measure.Rule.AVERAGE) {
+      return values[index];
+    }
+    int countIndex = firstIndex + measure.nonNullCountIndex();
+    long count = values[countIndex];
+    long quotient = values[index] / count;
+    if (getCarry(countIndex) != 0
+        || count > MAX_SCALED_OPERAND
+        || quotient > MAX_SCALED_OPERAND
+        || quotient < -MAX_SCALED_OPERAND) {
+      return NO_LONG;
+    }
+    long scaledRemainder = values[index] % count * AVERAGE_FACTOR;
+    return quotient * AVERAGE_FACTOR
+        + LongMath.divide(scaledRemainder, count, RoundingMode.HALF_UP);
+  }
+
+  /** Returns the value of a measure that is not NULL. */
+  public BigDecimal computeDecimal(Measure measure, int firstIndex) {
+    BigInteger sum = toBigInteger(firstIndex + measure.accumulatorIndex());
+    if (measure.rule() == Measure.Rule.AVERAGE) {
+      sum =
+          BigIntegerMath.divide(
+              sum.multiply(BigInteger.valueOf(AVERAGE_FACTOR)),
+              toBigInteger(firstIndex + measure.nonNullCountIndex()),
+              RoundingMode.HALF_UP);
+    }
+    return new BigDecimal(sum, measure.type().scale());
+  }
+
+  /** Compares a measure, which is not NULL, of two rows. */
+  int compare(Measure measure, int firstIndex, Sums other, int otherFirstIndex) {
+    long value = computeLong(measure, firstIndex);
+    long otherValue = other.computeLong(measure, otherFirstIndex);
+    return value != NO_LONG && otherValue != NO_LONG
+        ? Long.compare(value, otherValue)
+        : computeDecimal(measure, firstIndex)
+            .compareTo(other.computeDecimal(measure, otherFirstIndex));
+  }
+
+  /** Combines a row of {@code source} into the row that starts at {@code firstIndex}. */
+  void combineRow(RowLayout layout, int firstIndex, Sums source, int sourceFirstIndex) {
+    for (Measure extreme : layout.extremes()) {
+      int countIndex = Math.max(0, extreme.nonNullCountIndex());
+      int index = firstIndex + extreme.accumulatorIndex();
+      long value = source.values[sourceFirstIndex + extreme.accumulatorIndex()];
+      if (source.values[sourceFirstIndex + countIndex] != 0
+          && (values[firstIndex + countIndex] == 0
+              || (extreme.rule() == Measure.Rule.MAXIMUM
+                  ? value > values[index]
+                  : value < values[index]))) {
+        values[index] = value;
+      }
+    }
+    for (int i : layout.summedIndexes()) {
+      add(firstIndex + i, source.values[sourceFirstIndex + i]);
+      addCarry(firstIndex + i, source.getCarry(sourceFirstIndex + i));
+    }
   }
 
   public boolean hasCarries() {
@@ -47,7 +128,7 @@ public final class Sums {
     return carries.length == 0 ? 0 : carries[index];
   }
 
-  public BigInteger toBigInteger(int index) {
+  private BigInteger toBigInteger(int index) {
     return BigInteger.valueOf(getCarry(index))
         .shiftLeft(Long.SIZE)
         .add(BigInteger.valueOf(values[index]));
@@ -108,11 +189,6 @@ public final class Sums {
       }
       carries[index] += carry;
     }
-  }
-
-  int compare(int index, Sums other, int otherIndex) {
-    int order = Long.compare(getCarry(index), other.getCarry(otherIndex));
-    return order != 0 ? order : Long.compare(values[index], other.values[otherIndex]);
   }
 
   void copy(int sourceIndex, int targetIndex, int count) {

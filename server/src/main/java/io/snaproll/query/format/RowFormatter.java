@@ -8,12 +8,11 @@ import io.snaproll.change.DimensionValue;
 import io.snaproll.query.execute.OrderedRows;
 import io.snaproll.query.execute.Rows;
 import io.snaproll.query.execute.Sums;
-import io.snaproll.query.plan.ResultColumn;
 import io.snaproll.query.plan.RowLayout;
 import io.snaproll.schema.ColumnType;
+import io.snaproll.schema.Measure;
 import io.snaproll.schema.ValueText;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
@@ -217,19 +216,24 @@ abstract sealed class RowFormatter permits JsonWriter, CsvWriter {
 
   private int formatMeasures(RowLayout layout, Sums sums, int firstSumIndex, int start) {
     length = start;
-    for (ResultColumn measure : layout.measures()) {
-      int sumIndex = firstSumIndex + measure.index();
+    for (Measure measure : layout.measures()) {
       if (sums.isNull(measure, firstSumIndex)) {
         appendNull();
-      } else if (sums.getCarry(sumIndex) == 0) {
-        length = ValueText.format(measure.type(), sums.getValue(sumIndex), buffer, length);
       } else {
-        BigDecimal sum = new BigDecimal(sums.toBigInteger(sumIndex), measure.type().scale());
-        appendBytes(sum.toPlainString().getBytes(US_ASCII));
+        appendMeasure(measure, sums, firstSumIndex);
       }
       appendByte(',');
     }
     return length;
+  }
+
+  private void appendMeasure(Measure measure, Sums sums, int firstSumIndex) {
+    long value = sums.computeLong(measure, firstSumIndex);
+    if (value != Sums.NO_LONG) {
+      appendLong(measure.type(), value);
+    } else {
+      appendBytes(sums.computeDecimal(measure, firstSumIndex).toPlainString().getBytes(US_ASCII));
+    }
   }
 
   private void appendValue(ColumnType type, DimensionValue value) {
@@ -237,12 +241,18 @@ abstract sealed class RowFormatter permits JsonWriter, CsvWriter {
       appendNull();
     } else if (type.isVarchar()) {
       appendText(value.text());
-    } else if (isJson && type.isTemporal()) {
+    } else {
+      appendLong(type, value.number());
+    }
+  }
+
+  private void appendLong(ColumnType type, long value) {
+    if (isJson && type.isTemporal()) {
       buffer[length] = '"';
-      length = ValueText.format(type, value.number(), buffer, length + 1);
+      length = ValueText.format(type, value, buffer, length + 1);
       buffer[length++] = '"';
     } else {
-      length = ValueText.format(type, value.number(), buffer, length);
+      length = ValueText.format(type, value, buffer, length);
     }
   }
 

@@ -46,6 +46,10 @@ public record KeyPartition(int index, int count, int timeIndex, int timeCount) {
         .toList();
   }
 
+  public boolean containsTime(long time) {
+    return (HashCommon.murmurHash3(time) & (timeCount - 1)) == timeIndex;
+  }
+
   /** Returns a consumer that passes to {@code target} the terms whose time is in the partition. */
   public CellConsumer filterTimes(View view, CellConsumer target) {
     if (timeCount == 1) {
@@ -57,7 +61,7 @@ public record KeyPartition(int index, int count, int timeIndex, int timeCount) {
     return (position, startTime, slotMask, addends, shift) -> {
       for (int slots = slotMask, offset = 0; slots != 0; slots &= slots - 1, offset += width) {
         long time = startTime + Integer.numberOfTrailingZeros(slots) * bucketWidth;
-        if ((HashCommon.murmurHash3(time) & (timeCount - 1)) == timeIndex) {
+        if (containsTime(time)) {
           System.arraycopy(addends, offset, term, 0, width);
           target.accept(position, time, 1, term, shift);
         }

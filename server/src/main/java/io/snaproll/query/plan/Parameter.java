@@ -16,6 +16,7 @@ record Parameter(
   /** Each kind but {@link #FILTER} is one parameter, whose name is the kind's in lower case. */
   enum Kind {
     GROUP_BY,
+    MEASURES,
     ORDER_BY,
     LIMIT,
     MIN_SNAPSHOT,
@@ -26,19 +27,22 @@ record Parameter(
     FILTER
   }
 
-  /** Returns the parameters by the length of their name; of two equal names the first counts. */
+  /**
+   * Returns the parameters by the length of their name; of two equal names the first counts. A view
+   * of sums may have a dimension named {@code measures}, so filters come first.
+   */
   static Parameter[][] listByNameLength(List<ResultColumn> dimensions) {
     List<Parameter> parameters = new ArrayList<>();
-    for (Kind kind : Kind.values()) {
-      if (kind != Kind.FILTER) {
-        parameters.add(
-            new Parameter(Ascii.toLowerCase(kind.name()), kind, null, FilterOperator.EQUAL));
-      }
-    }
     for (FilterOperator operator : FilterOperator.values()) {
       for (ResultColumn dimension : dimensions) {
         parameters.add(
             new Parameter(dimension.name() + operator.suffix, Kind.FILTER, dimension, operator));
+      }
+    }
+    for (Kind kind : Kind.values()) {
+      if (kind != Kind.FILTER) {
+        parameters.add(
+            new Parameter(Ascii.toLowerCase(kind.name()), kind, null, FilterOperator.EQUAL));
       }
     }
     int maxLength =

@@ -167,6 +167,7 @@ public final class Query {
     return new SeriesFilter(view, readsTotals(), filters, timeRanges);
   }
 
+  /** Returns a filter or null for each stored dimension. */
   public @Nullable DimensionFilter[] filters() {
     return filters;
   }
@@ -205,16 +206,22 @@ public final class Query {
   /** Returns whether the shards' totals over the shard dimension can answer the query. */
   public boolean readsTotals() {
     int shardIndex = view.shardDimensionIndex();
-    return filters[shardIndex] == null && getKeyPosition(shardIndex) < 0;
+    return filters[shardIndex] == null && getKeyPosition(shardIndex) < 0 && !hasExtremes();
   }
 
-  /** Returns whether all groups in one result row have the same value of a dimension. */
-  boolean isConstantInRow(int dimensionIndex) {
-    return (dimensionIndex == view.timeDimensionIndex()
-            ? byTime
-            : getKeyPosition(dimensionIndex) >= 0)
-        || (filters[dimensionIndex] instanceof DimensionFilter.ValueList list
-            && list.values().length <= 1);
+  /** Returns whether a row is a minimum or a maximum over cells, which are then read one by one. */
+  public boolean combinesExtremes() {
+    int timeIndex = view.timeDimensionIndex();
+    return hasExtremes()
+        && !(hasSeriesLocalRows() && (timeIndex < 0 || isConstantInRow(timeIndex)));
+  }
+
+  private boolean hasExtremes() {
+    return shape.layout().extremes().length > 0;
+  }
+
+  private boolean isConstantInRow(int dimensionIndex) {
+    return shape.isConstantInRow(view, filters, dimensionIndex);
   }
 
   /** Returns whether each result row comes from one shard alone. */

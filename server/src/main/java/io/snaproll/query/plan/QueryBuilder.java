@@ -25,6 +25,7 @@ public final class QueryBuilder {
   private final @Nullable RowFilter rowFilter;
   private final Set<Parameter.Kind> seenKinds = EnumSet.noneOf(Parameter.Kind.class);
   private @Nullable String groupBy;
+  private @Nullable String measures;
   private String orderBy = "";
   private long limit = Long.MAX_VALUE;
   private long minSnapshot;
@@ -65,6 +66,7 @@ public final class QueryBuilder {
     try {
       switch (parameter.kind()) {
         case GROUP_BY -> groupBy = new String(text, start, end - start);
+        case MEASURES -> measures = new String(text, start, end - start);
         case ORDER_BY -> orderBy = new String(text, start, end - start);
         case LIMIT -> limit = parseCount(text, start, end);
         case MIN_SNAPSHOT -> minSnapshot = parseCount(text, start, end);
@@ -118,7 +120,7 @@ public final class QueryBuilder {
 
   /** Builds the query of the added parameters. */
   Query build() {
-    return build(new ShapeSpec.Text(groupBy, orderBy), limit);
+    return build(new ShapeSpec.Text(groupBy, measures, orderBy), limit);
   }
 
   /**
@@ -135,8 +137,8 @@ public final class QueryBuilder {
       throw createError(
           "tag", tag.get(), "it cannot be combined with snapshot=" + snapshot.getAsLong());
     }
-    @Nullable DimensionFilter[] filters = new DimensionFilter[filterBuilders.length];
-    for (int i = 0; i < filters.length; i++) {
+    @Nullable DimensionFilter[] filters = new DimensionFilter[view().storedDimensions().size()];
+    for (int i = 0; i < filterBuilders.length; i++) {
       FilterBuilder builder = filterBuilders[i];
       if (builder != null) {
         filters[i] = builder.build();
@@ -144,17 +146,10 @@ public final class QueryBuilder {
     }
     ReadOptions options = new ReadOptions(minSnapshot, snapshot, tag, maxStalenessMillis, csv);
     ResultShape shape = columns.getShape(shapeSpec);
-    Query query = new Query(columns.view(), filters, shape, rowLimit, options, rowFilter != null);
-    int unitIndex = columns.view().unitDimensionIndex();
-    if (unitIndex >= 0 && !query.isConstantInRow(unitIndex)) {
-      String unit = columns.dimensions().get(unitIndex).name();
-      throw createError(
-          "group_by",
-          ResultColumn.joinNames(shape.groupBy()),
-          "it would add values of different units; group by %s or filter %s to one value"
-              .formatted(unit, unit));
-    }
-    return query;
+    MeasureRules rules = new MeasureRules(view(), shape, filters);
+    rules.checkMeasures();
+    rules.addHiddenFilter();
+    return new Query(view(), filters, shape, rowLimit, options, rowFilter != null);
   }
 
   private FilterBuilder getFilterBuilder(ResultColumn dimension) {

@@ -40,7 +40,7 @@ public final class QueryCost {
   }
 
   private static double getBucketNanos(Query query) {
-    return query.isByTime() ? OUTPUT_BUCKET_NANOS : SUMMED_BUCKET_NANOS;
+    return query.isByTime() || query.combinesExtremes() ? OUTPUT_BUCKET_NANOS : SUMMED_BUCKET_NANOS;
   }
 
   private static double estimateSeriesCount(Query query) {

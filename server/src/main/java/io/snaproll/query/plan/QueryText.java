@@ -37,6 +37,8 @@ final class QueryText {
   private void appendFilter(Column dimension, @Nullable DimensionFilter filter) {
     switch (filter) {
       case null -> {}
+      case DimensionFilter.NullOr _ ->
+          throw new IllegalArgumentException("filter=" + filter + " has no text");
       case DimensionFilter.ValueList(DimensionValue[] values) -> {
         for (int i = 0; i < values.length; i++) {
           if (i > 0 && !values[i].isNull() && FilterBuilder.splitsAtCommas(dimension.type())) {

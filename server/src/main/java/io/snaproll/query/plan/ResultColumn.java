@@ -7,15 +7,22 @@ import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.Measure;
 import io.snaproll.schema.View;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A dimension or measure that a result can show or be ordered by.
  *
  * @param index the dimension's index, or the measure's accumulator index
- * @param nonNullCountIndex as in {@link Measure}
+ * @param source null for a dimension
  */
 public record ResultColumn(
-    String name, byte[] nameBytes, ColumnType type, Kind kind, int index, int nonNullCountIndex) {
+    String name,
+    byte[] nameBytes,
+    ColumnType type,
+    Kind kind,
+    int index,
+    @Nullable Measure source) {
   /** Where {@code Rows} keeps the column. */
   public enum Kind {
     KEY,
@@ -23,9 +30,9 @@ public record ResultColumn(
     MEASURE
   }
 
-  /** Returns whether this is a measure that is never NULL and has no fraction. */
-  boolean isPlainInteger() {
-    return kind == Kind.MEASURE && nonNullCountIndex < 0 && type.scale() == 0;
+  /** Only for a column of kind MEASURE. */
+  public Measure measure() {
+    return Objects.requireNonNull(source);
   }
 
   static String joinNames(List<ResultColumn> columns) {
@@ -36,7 +43,7 @@ public record ResultColumn(
     Column column = view.dimensions().get(index);
     Kind kind = index == view.timeDimensionIndex() ? Kind.TIME : Kind.KEY;
     return new ResultColumn(
-        column.name(), column.name().getBytes(UTF_8), column.type(), kind, index, -1);
+        column.name(), column.name().getBytes(UTF_8), column.type(), kind, index, null);
   }
 
   static ResultColumn ofMeasure(Measure measure) {
@@ -46,6 +53,6 @@ public record ResultColumn(
         measure.type(),
         Kind.MEASURE,
         measure.accumulatorIndex(),
-        measure.nonNullCountIndex());
+        measure);
   }
 }

@@ -3,20 +3,24 @@ package io.snaproll.query.plan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.snaproll.common.RequestException;
+import io.snaproll.rollup.DimensionFilter;
+import io.snaproll.schema.View;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /**
- * All that follows from a query's {@code group_by} and {@code order_by}. Immutable, and shared by
- * the queries that have the same {@link ShapeSpec}.
+ * All that follows from a query's {@code group_by}, {@code measures} and {@code order_by}.
+ * Immutable, and shared by the queries that have the same {@link ShapeSpec}.
  *
  * @param keyDimensions the {@code group_by} dimensions other than the time, which form a row's key
- * @param keyPositions for each dimension of the view, its index in {@code keyDimensions} or -1
+ * @param keyPositions for each stored dimension of the view, its index in {@code keyDimensions} or
+ *     -1
  * @param jsonHeader the JSON that precedes the first row
- * @param parameterText the two parameters as the start of a URL query string
+ * @param parameterText the parameters as the start of a URL query string
  */
 public record ResultShape(
     List<ResultColumn> groupBy,
@@ -33,15 +37,26 @@ public record ResultShape(
    */
   static ResultShape of(ViewColumns columns, ShapeSpec spec) {
     return switch (spec) {
-      case ShapeSpec.Text(String groupByText, String orderByText) -> {
+      case ShapeSpec.Text(String groupByText, String measuresText, String orderByText) -> {
         List<ResultColumn> groupBy =
             groupByText == null ? columns.dimensions() : parseGroupBy(columns, groupByText);
-        yield create(columns, groupBy, parseOrderBy(columns, groupBy, orderByText));
+        List<ResultColumn> measures =
+            measuresText == null ? columns.measures() : parseMeasures(columns, measuresText);
+        if (groupBy.isEmpty() && measures.isEmpty()) {
+          throw QueryBuilder.createError(
+              "group_by", "", "without a measure the result has no column");
+        }
+        yield create(
+            columns, groupBy, measures, parseOrderBy(columns, groupBy, measures, orderByText));
       }
-      case ShapeSpec.Columns(List<Integer> groupBy, List<ShapeSpec.Order> orderBy) ->
+      case ShapeSpec.Columns(
+              List<Integer> groupBy,
+              List<Integer> measures,
+              List<ShapeSpec.Order> orderBy) ->
           create(
               columns,
               groupBy.stream().map(columns::getColumn).toList(),
+              measures.stream().map(columns::getColumn).toList(),
               orderBy.stream()
                   .map(
                       order ->
@@ -51,15 +66,27 @@ public record ResultShape(
     };
   }
 
+  /** Returns whether all cells in one result row have the same value of a stored dimension. */
+  boolean isConstantInRow(View view, @Nullable DimensionFilter[] filters, int dimensionIndex) {
+    return (dimensionIndex == view.timeDimensionIndex()
+            ? layout.timeType() != null
+            : keyPositions[dimensionIndex] >= 0)
+        || (filters[dimensionIndex] instanceof DimensionFilter.ValueList list
+            && list.values().length <= 1);
+  }
+
   private static ResultShape create(
-      ViewColumns columns, List<ResultColumn> groupBy, List<RowOrder.Key> orderBy) {
-    RowLayout layout = RowLayout.of(columns.view(), groupBy, columns.measures());
+      ViewColumns columns,
+      List<ResultColumn> groupBy,
+      List<ResultColumn> measures,
+      List<RowOrder.Key> orderBy) {
+    RowLayout layout = RowLayout.of(columns.view(), groupBy, measures);
     int[] keyDimensions =
         groupBy.stream()
             .filter(column -> column.kind() == ResultColumn.Kind.KEY)
             .mapToInt(ResultColumn::index)
             .toArray();
-    int[] keyPositions = new int[columns.dimensions().size()];
+    int[] keyPositions = new int[columns.view().storedDimensions().size()];
     Arrays.fill(keyPositions, -1);
     for (int i = 0; i < keyDimensions.length; i++) {
       keyPositions[keyDimensions[i]] = i;
@@ -71,7 +98,10 @@ public record ResultShape(
         keyPositions,
         new RowOrder(orderBy, groupBy),
         formatJsonHeader(List.of(layout.columns())),
-        formatParameters(groupBy, orderBy));
+        formatParameters(groupBy, orderBy)
+            + (measures.equals(columns.measures())
+                ? ""
+                : "&measures=" + ResultColumn.joinNames(measures)));
   }
 
   private static String formatParameters(List<ResultColumn> groupBy, List<RowOrder.Key> orderBy) {
@@ -105,22 +135,40 @@ public record ResultShape(
     return dimensions;
   }
 
+  private static List<ResultColumn> parseMeasures(ViewColumns columns, String text) {
+    List<ResultColumn> measures = new ArrayList<>();
+    for (String name : splitList(text)) {
+      ResultColumn measure = columns.columnsByName().get(name);
+      if (measure == null || measure.kind() != ResultColumn.Kind.MEASURE) {
+        throw QueryBuilder.createError(
+            "measures",
+            text,
+            "'%s' is not a measure of %s; its measures are %s"
+                .formatted(
+                    name, columns.view().name(), ResultColumn.joinNames(columns.measures())));
+      }
+      if (measures.contains(measure)) {
+        throw QueryBuilder.createError("measures", text, name + " is repeated");
+      }
+      measures.add(measure);
+    }
+    return measures;
+  }
+
   private static List<RowOrder.Key> parseOrderBy(
-      ViewColumns columns, List<ResultColumn> groupBy, String text) {
+      ViewColumns columns, List<ResultColumn> groupBy, List<ResultColumn> measures, String text) {
     List<RowOrder.Key> keys = new ArrayList<>();
     for (String item : splitList(text)) {
       boolean descending = item.startsWith("-");
       String name = descending ? item.substring(1) : item;
       ResultColumn column = columns.columnsByName().get(name);
-      if (column == null || !(groupBy.contains(column) || columns.measures().contains(column))) {
+      if (column == null || !(groupBy.contains(column) || measures.contains(column))) {
         throw QueryBuilder.createError(
             "order_by",
             text,
             "'%s' is neither in group_by=%s nor one of the measures %s"
                 .formatted(
-                    name,
-                    ResultColumn.joinNames(groupBy),
-                    ResultColumn.joinNames(columns.measures())));
+                    name, ResultColumn.joinNames(groupBy), ResultColumn.joinNames(measures)));
       }
       if (keys.stream().anyMatch(key -> key.column().equals(column))) {
         throw QueryBuilder.createError("order_by", text, name + " is repeated");

@@ -2,8 +2,10 @@ package io.snaproll.query.plan;
 
 import io.snaproll.change.DimensionValue;
 import io.snaproll.schema.ColumnType;
+import io.snaproll.schema.Measure;
 import io.snaproll.schema.View;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param leadingKeyCount the number of keys that precede the time, or of all keys
  * @param timeShift the number of low bits that consecutive times have in common
  * @param integerIndexes the accumulator of each measure if all are plain integers; else empty
+ * @param extremes the measures that are a minimum or a maximum
+ * @param summedIndexes the accumulators that are not the value of one of {@code extremes}
  */
 public record RowLayout(
     ResultColumn[] columns,
@@ -22,8 +26,10 @@ public record RowLayout(
     @Nullable ColumnType timeType,
     int leadingKeyCount,
     int timeShift,
-    ResultColumn[] measures,
-    int[] integerIndexes) {
+    Measure[] measures,
+    int[] integerIndexes,
+    Measure[] extremes,
+    int[] summedIndexes) {
 
   private static final int ESTIMATED_CELL_BYTES = 10;
 
@@ -41,11 +47,13 @@ public record RowLayout(
     return byteCount;
   }
 
-  static RowLayout of(View view, List<ResultColumn> groupBy, List<ResultColumn> measures) {
+  static RowLayout of(View view, List<ResultColumn> groupBy, List<ResultColumn> measureColumns) {
+    List<Measure> measures = measureColumns.stream().map(ResultColumn::measure).toList();
+    List<Measure> extremes = measures.stream().filter(Measure::isExtreme).toList();
     int timePosition =
         (int) groupBy.stream().takeWhile(column -> column.kind() == ResultColumn.Kind.KEY).count();
     return new RowLayout(
-        Stream.concat(groupBy.stream(), measures.stream()).toArray(ResultColumn[]::new),
+        Stream.concat(groupBy.stream(), measureColumns.stream()).toArray(ResultColumn[]::new),
         groupBy.stream()
             .filter(column -> column.kind() == ResultColumn.Kind.KEY)
             .map(ResultColumn::type)
@@ -53,9 +61,20 @@ public record RowLayout(
         timePosition < groupBy.size() ? groupBy.get(timePosition).type() : null,
         timePosition,
         Long.numberOfTrailingZeros(view.timeBucketWidth()),
-        measures.toArray(ResultColumn[]::new),
-        measures.stream().allMatch(ResultColumn::isPlainInteger)
-            ? measures.stream().mapToInt(ResultColumn::index).toArray()
-            : new int[0]);
+        measures.toArray(Measure[]::new),
+        measures.stream().allMatch(RowLayout::isPlainInteger)
+            ? measures.stream().mapToInt(Measure::accumulatorIndex).toArray()
+            : new int[0],
+        extremes.toArray(Measure[]::new),
+        IntStream.range(0, view.accumulatorCount())
+            .filter(i -> extremes.stream().noneMatch(extreme -> extreme.accumulatorIndex() == i))
+            .toArray());
+  }
+
+  /** Returns whether the measure is an accumulator that is never NULL and has no fraction. */
+  private static boolean isPlainInteger(Measure measure) {
+    return measure.nonNullCountIndex() < 0
+        && measure.type().isNumeric()
+        && measure.type().scale() == 0;
   }
 }

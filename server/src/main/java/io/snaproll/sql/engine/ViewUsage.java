@@ -4,12 +4,14 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
+import io.snaproll.schema.Measure;
 import io.snaproll.schema.View;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one statement reads of a view, over all its references to it. Columns are numbered through
@@ -19,8 +21,9 @@ public final class ViewUsage {
   /** PostgreSQL never changes the OID of a built-in function. */
   private static final int SUM_OF_NUMERIC_OID = 2_114;
 
-  private static final int FIRST_EXTREMUM_OID = 2_115;
-  private static final int LAST_EXTREMUM_OID = 2_146;
+  private static final int FIRST_MAXIMUM_OID = 2_115;
+  private static final int FIRST_MINIMUM_OID = 2_131;
+  private static final int LAST_MINIMUM_OID = 2_146;
   private static final Set<Integer> NUMERIC_ADDITION_OIDS = Set.of(1_724, 1_725);
 
   private final View view;
@@ -30,11 +33,11 @@ public final class ViewUsage {
   /** The VARs that read each column. */
   private final SetMultimap<Integer, QueryTree> readsByColumn = HashMultimap.create();
 
-  private boolean acceptsSums;
+  private boolean acceptsCombinedRows;
 
   private ViewUsage(View view, boolean isDeterministic) {
     this.view = view;
-    acceptsSums = isDeterministic;
+    acceptsCombinedRows = isDeterministic;
   }
 
   public static List<ViewUsage> analyze(
@@ -80,15 +83,18 @@ public final class ViewUsage {
         .containsAll(readsByColumn.get(column));
   }
 
-  /** Returns whether the result is the same after the shards have summed over unread dimensions. */
-  public boolean acceptsSums() {
-    return acceptsSums;
+  /**
+   * Returns whether the result is the same after the shards have combined cells over unread
+   * dimensions.
+   */
+  public boolean acceptsCombinedRows() {
+    return acceptsCombinedRows;
   }
 
   private void addReference(QueryTree query, int relationNumber) {
     QueryTree from = query.get("jointree");
     List<QueryTree> sources = from.getList("fromlist");
-    acceptsSums &=
+    acceptsCombinedRows &=
         sources.size() == 1
             && sources.getFirst().is("RANGETBLREF")
             && !query.get("hasSubLinks").is("true")
@@ -98,7 +104,7 @@ public final class ViewUsage {
     query.children().forEach(clause -> addColumns(clause, relationNumber, 0, false));
   }
 
-  private void addColumns(QueryTree node, int relationNumber, int level, boolean isSummed) {
+  private void addColumns(QueryTree node, int relationNumber, int level, boolean isCombined) {
     if (node.is("VAR")
         && node.getInt("varno") == relationNumber
         && node.getInt("varlevelsup") == level) {
@@ -109,10 +115,10 @@ public final class ViewUsage {
       } else {
         readsByColumn.put(column, node);
       }
-      acceptsSums &= column >= 0 && (isSummed || column < view.dimensions().size());
+      acceptsCombinedRows &= column >= 0 && (isCombined || column < view.dimensions().size());
     }
-    boolean isSum = node.is("AGGREF") && isAdditive(node);
-    acceptsSums &= !node.is("AGGREF") || isSum || ignoresDuplicates(node);
+    boolean followsRule = node.is("AGGREF") && (isAdditive(node) || isExtremeOfExtreme(node));
+    acceptsCombinedRows &= !node.is("AGGREF") || followsRule || ignoresDuplicates(node);
     for (QueryTree child : node.children()) {
       // A join lists every column of its inputs, but only its merged columns are read from there.
       List<QueryTree> parts =
@@ -124,14 +130,28 @@ public final class ViewUsage {
             part,
             relationNumber,
             node.is("QUERY") ? level + 1 : level,
-            isSummed || (isSum && child.equals(node.get("args"))));
+            isCombined || (followsRule && child.equals(node.get("args"))));
       }
     }
   }
 
   private static boolean ignoresDuplicates(QueryTree aggregate) {
     int oid = aggregate.getInt("aggfnoid");
-    return aggregate.has("aggdistinct") || (oid >= FIRST_EXTREMUM_OID && oid <= LAST_EXTREMUM_OID);
+    return aggregate.has("aggdistinct") || (oid >= FIRST_MAXIMUM_OID && oid <= LAST_MINIMUM_OID);
+  }
+
+  /** Returns whether it is the MAX of a maximum, or the MIN of a minimum. */
+  private boolean isExtremeOfExtreme(QueryTree aggregate) {
+    int oid = aggregate.getInt("aggfnoid");
+    if (oid < FIRST_MAXIMUM_OID
+        || oid > LAST_MINIMUM_OID
+        || aggregate.getList("args").size() != 1) {
+      return false;
+    }
+    Measure measure = findMeasure(aggregate.getList("args").getFirst().get("expr"));
+    return measure != null
+        && measure.rule()
+            == (oid < FIRST_MINIMUM_OID ? Measure.Rule.MAXIMUM : Measure.Rule.MINIMUM);
   }
 
   private boolean isAdditive(QueryTree aggregate) {
@@ -146,11 +166,19 @@ public final class ViewUsage {
       return NUMERIC_ADDITION_OIDS.contains(node.getInt("opfuncid"))
           && node.getList("args").stream().allMatch(operand -> isLinear(operand, false));
     }
-    int measure = node.getInt("varattno") - 1 - view.dimensions().size();
+    Measure measure = findMeasure(node);
+    return measure != null
+        && measure.rule() == Measure.Rule.SUM
+        && (allowsNull || measure.nonNullCountIndex() < 0);
+  }
+
+  private @Nullable Measure findMeasure(QueryTree node) {
+    int index = node.getInt("varattno") - 1 - view.dimensions().size();
     return node.is("VAR")
-        && node.getInt("varlevelsup") == 0
-        && measure >= 0
-        && measure < view.measures().size()
-        && (allowsNull || view.measures().get(measure).nonNullCountIndex() < 0);
+            && node.getInt("varlevelsup") == 0
+            && index >= 0
+            && index < view.measures().size()
+        ? view.measures().get(index)
+        : null;
   }
 }

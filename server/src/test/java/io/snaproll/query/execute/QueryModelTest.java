@@ -4,7 +4,10 @@ import static io.snaproll.runtime.WorkLimits.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
 import io.snaproll.query.RollupFixture;
+import io.snaproll.query.RuleViews;
 import io.snaproll.query.execute.RollupModel.Fact;
 import io.snaproll.query.format.QueryResult;
 import io.snaproll.query.plan.KeyPartition;
@@ -23,6 +26,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -67,6 +71,13 @@ final class QueryModelTest {
 
   private Random random;
   private RollupFixture fixture;
+
+  /** Null for the views of sums. */
+  private RuleViews ruleViews;
+
+  private boolean drawsErrors;
+  private int answerCount;
+  private int errorCount;
   private int sellerCount;
   @TempDir private Path directory;
   private boolean extremeAmounts;
@@ -81,11 +92,36 @@ final class QueryModelTest {
     return IntStream.range(0, Integer.getInteger("snaproll.test.seeds", 16));
   }
 
+  static IntStream listRuleSeeds() {
+    return IntStream.range(0, Integer.getInteger("snaproll.test.seeds", 6));
+  }
+
   @ParameterizedTest
   @MethodSource("listSeeds")
   void answersEqualTheModel(int seed) throws IOException {
-    createShards(seed);
-    for (long snapshotId = 1; snapshotId <= 60; snapshotId++) {
+    createShards(seed, false);
+    checkHistory(60);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRuleSeeds")
+  void measuresOfEveryRuleEqualTheModel(int seed) throws IOException {
+    createShards(seed, true);
+    checkHistory(40);
+    assertThat(answerCount).isGreaterThan(500);
+    assertThat(errorCount > 0).isEqualTo(drawsErrors);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRuleSeeds")
+  void measuresOfEveryRuleFromSegmentsEqualTheModel(int seed) throws IOException {
+    createShards(seed, true);
+    checkHistoryWithSegments(20);
+    assertThat(answerCount).isGreaterThan(300);
+  }
+
+  private void checkHistory(int snapshotCount) throws IOException {
+    for (long snapshotId = 1; snapshotId <= snapshotCount; snapshotId++) {
       applyRandomChanges(snapshotId);
       if (random.nextInt(3) == 0) {
         releaseSnapshots(snapshotId);
@@ -113,9 +149,13 @@ final class QueryModelTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void answersFromSegmentsEqualTheModel(int seed) throws IOException {
-    createShards(seed);
+    createShards(seed, false);
+    checkHistoryWithSegments(30);
+  }
+
+  private void checkHistoryWithSegments(int snapshotCount) throws IOException {
     CheckpointFixture checkpoints = new CheckpointFixture(fixture, directory);
-    for (long snapshotId = 1; snapshotId <= 30; snapshotId++) {
+    for (long snapshotId = 1; snapshotId <= snapshotCount; snapshotId++) {
       applyRandomChanges(snapshotId);
       long oldestId = fixture.shards[0].oldestSnapshotId();
       if (random.nextInt(3) == 0) {
@@ -138,9 +178,15 @@ final class QueryModelTest {
     }
   }
 
-  private void createShards(int seed) {
+  private void createShards(int seed, boolean hasAllRules) {
     random = new Random(seed * 0x9E3779B97F4A7C15L);
-    fixture = new RollupFixture(DDL, 1 + random.nextInt(4));
+    int shardCount = 1 + random.nextInt(4);
+    fixture =
+        hasAllRules
+            ? new RollupFixture(RuleViews.compileSchema(), shardCount)
+            : new RollupFixture(DDL, shardCount);
+    ruleViews = hasAllRules ? new RuleViews(fixture) : null;
+    drawsErrors = hasAllRules && seed % 3 != 0;
     sellerCount = seed % 2 == 0 ? 6 : 400;
     extremeAmounts = seed % 4 >= 2;
     readableSnapshots.put(0L, List.of());
@@ -159,9 +205,29 @@ final class QueryModelTest {
       }
       changes.add(fixture.takeChanges());
     }
+    if (ruleViews != null) {
+      changeFailedRows();
+      changes = new ArrayList<>(List.of(ruleViews.computeChanges(liveRows)));
+    }
     Collections.shuffle(changes, random);
     Shard.apply(fixture.shards, fixture.combinedTotals, snapshotId, changes);
     readableSnapshots.put(snapshotId, List.copyOf(liveRows));
+  }
+
+  private void changeFailedRows() {
+    for (long amount :
+        List.of(
+            RuleViews.CELL_ERROR_AMOUNT,
+            RuleViews.VIEW_OVERFLOW_AMOUNT,
+            RuleViews.JOIN_BUDGET_AMOUNT)) {
+      liveRows.removeIf(row -> RuleViews.hasAmount(row, amount) && random.nextInt(3) > 0);
+      if (drawsErrors && random.nextInt(amount == RuleViews.CELL_ERROR_AMOUNT ? 2 : 16) == 0) {
+        Object[] row =
+            liveRows.isEmpty() ? drawRow() : liveRows.get(random.nextInt(liveRows.size())).clone();
+        row[4] = amount;
+        liveRows.add(row);
+      }
+    }
   }
 
   private Object[] drawRow() {
@@ -216,7 +282,8 @@ final class QueryModelTest {
       checkQueries(id);
     }
     readableSnapshots.headMap(newestId).clear();
-    assertThatThrownBy(() -> fixture.runQuery("sellers", newestId - 1))
+    assertThatThrownBy(
+            () -> fixture.runQuery(fixture.schema.views().getFirst().name(), newestId - 1))
         .isInstanceOf(SnapshotUnavailableException.class);
   }
 
@@ -228,12 +295,16 @@ final class QueryModelTest {
     for (View view : fixture.schema.views()) {
       List<Fact> facts = new ArrayList<>();
       for (Object[] row : readableSnapshots.get(snapshotId)) {
-        facts.add(Fact.of(view, fixture.evaluateRow(view, row)));
+        facts.add(Fact.of(fixture, view, row));
       }
       List<Fact> samples = new ArrayList<>(facts);
-      samples.add(Fact.of(view, fixture.evaluateRow(view, drawRow())));
+      samples.add(Fact.of(fixture, view, drawRow()));
       for (int i = view.id() == 0 ? 24 : 6; i > 0; i--) {
         RollupModel model = new RollupModel(view, samples, random, i % 2 == 0);
+        if (ruleViews != null && checkRefusal(model, facts, snapshotId)) {
+          continue;
+        }
+        answerCount++;
         String expected = model.computeJson(facts);
         assertThat(runDistributed(model.getText(), snapshotId))
             .as("%s at snapshot %d", model.getText(), snapshotId)
@@ -249,6 +320,35 @@ final class QueryModelTest {
         }
       }
     }
+  }
+
+  /** Returns whether the query is refused, which every path must then do for the model's reason. */
+  private boolean checkRefusal(RollupModel model, List<Fact> facts, long snapshotId) {
+    String text = model.getText();
+    Query query;
+    try {
+      query = fixture.parser.parse(text);
+    } catch (RequestException e) {
+      assertThat(model.mustBeAccepted()).as("%s: %s", text, e.detail()).isFalse();
+      return true;
+    }
+    ErrorCode expected = model.findError(facts);
+    if (expected == null) {
+      return false;
+    }
+    if (!fixture.selectShards(query).isEmpty()) {
+      errorCount++;
+      for (ThrowingCallable read :
+          List.<ThrowingCallable>of(
+              () -> runDistributed(text, snapshotId),
+              () -> fixture.runQuery(query, snapshotId),
+              () -> checkExport(text, snapshotId))) {
+        assertThatThrownBy(read, "%s at snapshot %d", text, snapshotId)
+            .isInstanceOfSatisfying(
+                RequestException.class, e -> assertThat(e.code()).isEqualTo(expected));
+      }
+    }
+    return true;
   }
 
   /** Streams every export that can be streamed, whatever its size. */

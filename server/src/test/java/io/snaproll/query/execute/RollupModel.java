@@ -2,6 +2,9 @@ package io.snaproll.query.execute;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.snaproll.common.ErrorCode;
+import io.snaproll.query.RollupFixture;
+import io.snaproll.query.RuleViews;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.Contribution;
 import io.snaproll.schema.Measure;
@@ -26,17 +29,14 @@ import tools.jackson.databind.json.JsonMapper;
 /** A random query, and its answer computed naively from live rows with BigInteger. */
 final class RollupModel {
   /** A live row's contribution. A dimension is a Long, a String or null. */
-  record Fact(View view, List<Object> dimensions, long[] accumulators) {
-    static Fact of(View view, Contribution contribution) {
-      List<Object> dimensions = new ArrayList<>();
-      for (int i = 0; i < view.dimensions().size(); i++) {
-        Object value =
-            view.dimensions().get(i).type().isVarchar()
-                ? new String(contribution.getBytes(i), UTF_8)
-                : (Object) contribution.getLong(i);
-        dimensions.add(contribution.isNull(i) ? null : value);
-      }
-      return new Fact(view, dimensions, contribution.accumulators().clone());
+  record Fact(View view, List<Object> dimensions, long[] accumulators, Object[] row) {
+    static Fact of(RollupFixture fixture, View view, Object[] row) {
+      Contribution contribution = fixture.evaluateRow(view, row);
+      return new Fact(
+          view,
+          RuleViews.listDimensions(view, contribution),
+          contribution.accumulators().clone(),
+          row);
     }
   }
 
@@ -46,6 +46,9 @@ final class RollupModel {
   private final List<Integer> groupBy = new ArrayList<>();
   private final List<String> columnNames = new ArrayList<>();
   private final List<ColumnType> columnTypes = new ArrayList<>();
+  private final List<Measure> measures;
+  private final List<Integer> mergedDimensions = new ArrayList<>();
+  private final List<Integer> listedDimensions = new ArrayList<>();
   private Predicate<Fact> filter;
   private Comparator<List<Object>> order = (_, _) -> 0;
   private int limit = Integer.MAX_VALUE;
@@ -65,6 +68,8 @@ final class RollupModel {
           || (narrow && random.nextBoolean())
           || (i == view.unitDimensionIndex() && !singleValue)) {
         groupBy.add(i);
+      } else if (!singleValue) {
+        mergedDimensions.add(i);
       }
     }
     Collections.shuffle(groupBy, random);
@@ -73,7 +78,16 @@ final class RollupModel {
       columnTypes.add(view.dimensions().get(dimension).type());
     }
     parameters.add("group_by=" + String.join(",", columnNames));
-    for (Measure measure : view.measures()) {
+    measures = new ArrayList<>(view.measures());
+    if (view.errorCountIndex() >= 0 && random.nextInt(4) > 0) {
+      Collections.shuffle(measures, random);
+      int count = random.nextInt(groupBy.isEmpty() ? 1 : 0, Math.min(4, measures.size() + 1));
+      measures.subList(count, measures.size()).clear();
+    }
+    if (!measures.equals(view.measures())) {
+      parameters.add("measures=" + String.join(",", measures.stream().map(Measure::name).toList()));
+    }
+    for (Measure measure : measures) {
       columnNames.add(measure.name());
       columnTypes.add(measure.type());
     }
@@ -88,26 +102,70 @@ final class RollupModel {
     return view.name() + "?" + parameters;
   }
 
+  /** Returns false only if a measure may be inexact under the grouping. */
+  boolean mustBeAccepted() {
+    return measures.stream()
+        .allMatch(
+            measure ->
+                switch (measure.rule()) {
+                  case NONE -> mergedDimensions.isEmpty();
+                  case DISTINCT_COUNT ->
+                      mergedDimensions.stream()
+                          .allMatch(
+                              i ->
+                                  i == view.rangeDimensionIndex() && !listedDimensions.contains(i));
+                  default -> true;
+                });
+  }
+
+  /** Returns the error that a read of some shard has, or null. */
+  ErrorCode findError(List<Fact> facts) {
+    if (facts.stream()
+        .anyMatch(fact -> RuleViews.hasAmount(fact.row, RuleViews.JOIN_BUDGET_AMOUNT))) {
+      return ErrorCode.VIEW_FAILED;
+    }
+    return facts.stream()
+            .anyMatch(
+                fact ->
+                    RuleViews.hasAmount(fact.row, RuleViews.VIEW_OVERFLOW_AMOUNT)
+                        || (RuleViews.hasAmount(fact.row, RuleViews.CELL_ERROR_AMOUNT)
+                            && filter.test(fact)))
+        ? ErrorCode.VIEW_OVERFLOW
+        : null;
+  }
+
+  private BigInteger computeMeasure(Measure measure, List<Fact> group) {
+    if (view.errorCountIndex() >= 0) {
+      return RuleViews.computeMeasure(measure, group.stream().map(Fact::row).toList());
+    }
+    int countIndex = measure.nonNullCountIndex();
+    return countIndex >= 0 && sumAccumulator(group, countIndex).signum() == 0
+        ? null
+        : sumAccumulator(group, measure.accumulatorIndex());
+  }
+
+  private static BigInteger sumAccumulator(List<Fact> group, int index) {
+    return group.stream()
+        .map(fact -> BigInteger.valueOf(fact.accumulators()[index]))
+        .reduce(BigInteger.ZERO, BigInteger::add);
+  }
+
   String computeJson(List<Fact> facts) {
-    Map<List<Object>, BigInteger[]> groups = new HashMap<>();
+    Map<List<Object>, List<Fact>> groups = new HashMap<>();
+    if (view.dimensions().isEmpty()) {
+      groups.put(List.of(), new ArrayList<>());
+    }
     for (Fact fact : facts.stream().filter(filter).toList()) {
-      BigInteger[] sums =
-          groups.computeIfAbsent(
-              groupBy.stream().map(fact.dimensions()::get).toList(),
-              _ ->
-                  Collections.nCopies(view.accumulatorCount(), BigInteger.ZERO)
-                      .toArray(BigInteger[]::new));
-      Arrays.setAll(sums, i -> sums[i].add(BigInteger.valueOf(fact.accumulators()[i])));
+      groups
+          .computeIfAbsent(
+              groupBy.stream().map(fact.dimensions()::get).toList(), _ -> new ArrayList<>())
+          .add(fact);
     }
     List<List<Object>> rows = new ArrayList<>();
     groups.forEach(
-        (key, sums) -> {
+        (key, group) -> {
           List<Object> row = new ArrayList<>(key);
-          for (Measure measure : view.measures()) {
-            int countIndex = measure.nonNullCountIndex();
-            boolean isNull = countIndex >= 0 && sums[countIndex].signum() == 0;
-            row.add(isNull ? null : sums[measure.accumulatorIndex()]);
-          }
+          measures.forEach(measure -> row.add(computeMeasure(measure, group)));
           rows.add(row);
         });
     return "\"columns\":%s,\"rows\":[%s]"
@@ -157,6 +215,7 @@ final class RollupModel {
       parameters.add(value == null ? name + ".is_null=true" : name + encode(dimension, value));
     }
     if (!values.isEmpty()) {
+      listedDimensions.add(dimension);
       filter = filter.and(fact -> values.contains(fact.dimensions().get(dimension)));
     }
     for (int i = kind == 3 ? 1 + random.nextInt(3) : kind == 2 ? random.nextInt(2) : 0;
@@ -231,6 +290,8 @@ final class RollupModel {
       cells.add(
           switch (row.get(i)) {
             case Long number -> quote + ValueText.format(type, number) + quote;
+            case BigInteger time when type.isTemporal() ->
+                quote + ValueText.format(type, time.longValueExact()) + quote;
             case BigInteger sum -> new BigDecimal(sum, type.scale()).toPlainString();
             case String text -> JsonMapper.shared().writeValueAsString(text);
             case null, default -> "null";

@@ -1,0 +1,180 @@
+package io.snaproll.rollup;
+
+import io.snaproll.change.Changes;
+import io.snaproll.change.DimensionValue;
+import io.snaproll.change.ViewError;
+import io.snaproll.common.ByteWriter;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
+import io.snaproll.schema.Column;
+import io.snaproll.schema.ValueText;
+import io.snaproll.schema.View;
+import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The errors of one table at one snapshot. Immutable.
+ *
+ * <p>Each count is the row count of a cell at a <em>reserved time</em>, which precedes every real
+ * one, in the series whose dimensions are all NULL. Checkpoints, totals and old snapshots therefore
+ * have them as they have any cell, and a table that never had an error shows it by the start time
+ * of its first page. Only a read of a table with failed rows looks for them in its cells.
+ *
+ * @param failedRowCount the sum of the cells' {@link View#errorCountIndex} accumulators
+ */
+record ErrorCounts(long failedRowCount, long overflowCount, long joinBudgetCount) {
+  static final ErrorCounts NONE = new ErrorCounts(0, 0, 0);
+
+  /** The reserved time of {@link #failedRowCount}; those of the {@link ViewError}s follow it. */
+  static final long FAILED_ROWS_TIME = 2 * TimeRanges.MIN_TIME;
+
+  private static final DimensionFilter IS_NULL =
+      new DimensionFilter.ValueList(new DimensionValue[] {DimensionValue.NULL});
+
+  static long computeReservedTime(long viewErrorId) {
+    return FAILED_ROWS_TIME + 1 + viewErrorId;
+  }
+
+  static byte[] encodeSeriesKey(TableLayout layout) {
+    ByteWriter key = new ByteWriter();
+    for (int i = 0; i < layout.seriesDimensions().length; i++) {
+      DimensionValue.NULL.write(key);
+    }
+    return key.toByteArray();
+  }
+
+  /** Selects the cells of the counts. */
+  static SeriesFilter createFilter(TableLayout layout) {
+    @Nullable DimensionFilter[] filters =
+        new DimensionFilter[layout.view().storedDimensions().size()];
+    for (int dimension : layout.seriesDimensions()) {
+      filters[dimension] = IS_NULL;
+    }
+    return new SeriesFilter(layout.view(), layout.totals(), filters, TimeRanges.RESERVED);
+  }
+
+  /** Reads the counts of the table that {@code reader} has opened in {@code shard}. */
+  static ErrorCounts read(Shard shard, TableReader reader) {
+    TableLayout layout = reader.layout();
+    if (layout.view().errorCountIndex() < 0 || !reader.hasReservedPages()) {
+      return NONE;
+    }
+    SeriesFilter filter = createFilter(layout);
+    TableReader reserved =
+        shard.openReader(
+            layout.view(),
+            layout.totals(),
+            filter.timeRanges(),
+            reader.getHeapReader().snapshotId());
+    DimensionValue value = filter.indexedDimension() < 0 ? null : DimensionValue.NULL;
+    int[] series =
+        Objects.requireNonNull(reserved.trySelectSeries(filter, value, Integer.MAX_VALUE));
+    Long2LongAVLTreeMap counts = sumByTime(reserved, reserved.retainMatches(series, filter), 0);
+    return new ErrorCounts(
+        counts.get(FAILED_ROWS_TIME),
+        counts.get(computeReservedTime(ViewError.OVERFLOW.id())),
+        counts.get(computeReservedTime(ViewError.JOIN_BUDGET.id())));
+  }
+
+  /**
+   * Returns if the view has no view-wide error.
+   *
+   * @throws RequestException VIEW_FAILED or VIEW_OVERFLOW
+   */
+  void checkView(View view, long snapshotId) {
+    if (joinBudgetCount != 0) {
+      throw new RequestException(
+          ErrorCode.VIEW_FAILED,
+          ("view=%s has failed by snapshot=%d: a join in which both sides have many rows for a key"
+                  + " exceeded its budget of pairs; replace the view, and join on a key or"
+                  + " aggregate one side first")
+              .formatted(view.name(), snapshotId));
+    }
+    if (overflowCount != 0) {
+      throw new RequestException(
+          ErrorCode.VIEW_OVERFLOW,
+          ("view=%s has no exact value at snapshot=%d: a condition, a join key or a dimension"
+                  + " overflowed in a row, whose group is therefore unknown; amend or delete that"
+                  + " row")
+              .formatted(view.name(), snapshotId));
+    }
+  }
+
+  /**
+   * Returns if no cell of {@code series}, within the reader's time ranges, has a failed row.
+   *
+   * @throws RequestException VIEW_OVERFLOW, which names only dimensions of a cell that was selected
+   */
+  static void checkCells(TableReader reader, int[] series) {
+    View view = reader.layout().view();
+    long[] counts = new long[series.length];
+    reader.scan(
+        series,
+        false,
+        (position, _, _, addends, shift) ->
+            counts[position] += addends[view.errorCountIndex()] << shift);
+    for (int position = 0; position < series.length; position++) {
+      if (counts[position] != 0) {
+        throw new RequestException(
+            ErrorCode.VIEW_OVERFLOW,
+            ("view=%s has no exact value at snapshot=%d: a measure overflowed in a row of the group"
+                    + " (%s); amend or delete that row, or exclude the group with a filter")
+                .formatted(
+                    view.name(),
+                    reader.getHeapReader().snapshotId(),
+                    describeFailedCell(reader, new int[] {series[position]})));
+      }
+    }
+  }
+
+  private static String describeFailedCell(TableReader reader, int[] oneSeries) {
+    View view = reader.layout().view();
+    StringJoiner description = new StringJoiner(", ");
+    DimensionValue[] value = new DimensionValue[1];
+    for (int i = 0; i < view.dimensions().size(); i++) {
+      if (i == view.timeDimensionIndex()) {
+        Long2LongAVLTreeMap counts = sumByTime(reader, oneSeries, view.errorCountIndex());
+        counts.values().removeIf(count -> count == 0);
+        long time = counts.firstLongKey();
+        value[0] = time == Changes.NULL_TIME ? DimensionValue.NULL : DimensionValue.ofNumber(time);
+      } else if (i == view.shardDimensionIndex() && reader.layout().totals()) {
+        continue;
+      } else {
+        reader.copyValues(i, oneSeries, value, 0, 1);
+      }
+      Column dimension = view.dimensions().get(i);
+      description.add(dimension.name() + "=" + formatValue(dimension, value[0]));
+    }
+    return description.toString();
+  }
+
+  private static String formatValue(Column dimension, DimensionValue value) {
+    if (value.isNull()) {
+      return "NULL";
+    }
+    return dimension.type().isVarchar()
+        ? ValueText.quote(new String(value.text(), StandardCharsets.UTF_8))
+        : ValueText.format(dimension.type(), value.number());
+  }
+
+  private static Long2LongAVLTreeMap sumByTime(
+      TableReader reader, int[] series, int accumulatorIndex) {
+    TableLayout layout = reader.layout();
+    Long2LongAVLTreeMap sums = new Long2LongAVLTreeMap();
+    reader.scan(
+        series,
+        true,
+        (_, startTime, slotMask, addends, shift) -> {
+          int index = accumulatorIndex;
+          for (int slots = slotMask; slots != 0; slots &= slots - 1) {
+            long time = layout.computeTime(startTime, Integer.numberOfTrailingZeros(slots));
+            sums.addTo(time, addends[index] << shift);
+            index += layout.accumulatorCount();
+          }
+        });
+    return sums;
+  }
+}
