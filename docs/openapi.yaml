@@ -706,12 +706,16 @@ components:
                 type: array
                 items:
                   type: object
-                  required: [name, schema_version, state, backfill_percent, first_snapshot_id, failure, dimensions, measures]
+                  required: [name, schema_version, state, backfill_percent, backfill_remaining_ms, first_snapshot_id, failure, dimensions, measures]
                   properties:
                     name: { type: string }
                     schema_version: { $ref: "#/components/schemas/Count" }
                     state: { type: string, enum: [ready, backfilling, failed] }
                     backfill_percent: { type: integer, minimum: 0, maximum: 100 }
+                    backfill_remaining_ms:
+                      description: An estimate from the speed so far. Null unless a backfill has taken two steps and is unfinished.
+                      type: [integer, "null"]
+                      format: int64
                     first_snapshot_id: { type: [integer, "null"], format: int64 }
                     failure: { type: [string, "null"] }
                     dimensions:

@@ -48,6 +48,10 @@ public final class ChangeReader {
     return shardId;
   }
 
+  int header() {
+    return header;
+  }
+
   public int viewId() {
     return header >>> Changes.FLAG_BITS;
   }

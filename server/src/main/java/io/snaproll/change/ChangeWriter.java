@@ -66,8 +66,7 @@ public final class ChangeWriter {
         (view.id() << Changes.FLAG_BITS)
             | (hasTime ? Changes.HAS_TIME_FLAG : 0)
             | (retraction ? Changes.RETRACTION_FLAG : 0);
-    long keyHash = KEY_HASHER.hashBytesToLong(seriesKey.array(), 0, seriesKey.size());
-    int hash = (int) HashCommon.mix(HashCommon.mix(keyHash + time) + view.id());
+    int hash = hashGroup(view.id(), time);
     int slotIndex = findSlotIndex(hash, view.id(), time);
     long[] addends = contribution.accumulators();
     if (slots[slotIndex] == 0 || !tryAdd(slots[slotIndex], header, addends)) {
@@ -76,6 +75,23 @@ public final class ChangeWriter {
       putEntry(slotIndex, addEntry(pack(header, shardId), hash, time, addends));
     }
     return seriesKey.size() + addends.length * Long.BYTES;
+  }
+
+  /**
+   * Adds the record of a group that {@code change} has just moved to. {@code addends} is a buffer
+   * whose length is the view's accumulator count.
+   */
+  public void appendRecord(ChangeReader change, long[] addends) {
+    int keyLength = change.readSeriesKey();
+    seriesKey.clear();
+    seriesKey.writeRaw(change.array(), change.seriesKeyOffset(), keyLength);
+    long time = change.readTime();
+    change.readAddends(addends);
+    int hash = hashGroup(change.viewId(), time);
+    int slotIndex = findSlotIndex(hash, change.viewId(), time);
+    if (slots[slotIndex] == 0 || !tryAdd(slots[slotIndex], change.header(), addends)) {
+      putEntry(slotIndex, addEntry(pack(change.header(), change.shardId()), hash, time, addends));
+    }
   }
 
   /**
@@ -129,6 +145,11 @@ public final class ChangeWriter {
     entriesEnd = 1;
     entryCount = 0;
     return changes.toByteArray();
+  }
+
+  private int hashGroup(int viewId, long time) {
+    long keyHash = KEY_HASHER.hashBytesToLong(seriesKey.array(), 0, seriesKey.size());
+    return (int) HashCommon.mix(HashCommon.mix(keyHash + time) + viewId);
   }
 
   /** Returns the slot of the group of {@link #seriesKey}, or the free slot that it would take. */

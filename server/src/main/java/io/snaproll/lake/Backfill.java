@@ -1,19 +1,29 @@
 package io.snaproll.lake;
 
-import com.google.common.collect.ImmutableList;
-import java.util.Collections;
+import io.snaproll.lake.migration.ListedSteps;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The progress of a view that a schema change created. The range of key hashes is cut into {@code
- * stepCount} equal parts. At the end of the snapshot of step i, each bucket adds its current rows
- * of part i to the view, and from then on it applies the events of those keys too. So the view's
- * changes are a function of the log, like all others.
+ * The progress of a view that a schema change created. Its <em>position</em> moves from 0 to {@link
+ * #END_POSITION} in {@link BackfillStep}s, through two phases:
+ *
+ * <ol>
+ *   <li>The <em>scan</em> covers the ranks of the keys. Each key bucket sends its current rows of a
+ *       step's ranks through the view's operators, and from then on the events of those keys too.
+ *       Every bucket <em>defers</em> the resulting changes of groups: it sums them in its index.
+ *   <li>The <em>publication</em> covers the ranks of the groups. Each bucket sends its sums of a
+ *       step's ranks to the shards, and from then on the changes of those groups too.
+ * </ol>
+ *
+ * So the view's changes are a function of the log, like all others, and the work of the shards
+ * follows the groups, not the rows. The views of one change take every step together.
  *
  * @param schemaVersion the version that created the view
- * @param stepSnapshotIds the snapshot of each step so far, ascending
+ * @param stepCount a phase has at most this many steps
+ * @param stepSnapshotIds see {@link ListedSteps}
+ * @param progress null before the first {@link BackfillStep}
  * @param confirmedBucketIds the buckets that merged every step without an overflow
  * @param readySnapshotId the first snapshot at which the view can be read, or {@link #NOT_READY}
  * @param failure the overflow for which the view was dropped
@@ -24,17 +34,33 @@ public record Backfill(
     int schemaVersion,
     int stepCount,
     List<Long> stepSnapshotIds,
+    @Nullable Progress progress,
     List<Integer> confirmedBucketIds,
     long readySnapshotId,
     @Nullable String failure) {
   public static final long NOT_READY = Long.MAX_VALUE;
 
-  /** A step covers at most about this many keys, which bounds its memory and its delay. */
-  public static final int STEP_ROW_COUNT = 20_000;
+  /** The positions of one phase, each of which is a rank. */
+  public static final long PHASE_LENGTH = 1L << Integer.SIZE;
 
-  /** Returns the steps for a lake that has {@code totalRowCount} events. */
+  public static final long END_POSITION = 2 * PHASE_LENGTH;
+
+  private static final int MIN_STEP_ROW_COUNT = 20_000;
+
+  /** The longer a backfill, the more rows a group has, and the shorter is the publication. */
+  private static final double SCAN_SHARE = 0.85;
+
+  /** The first and the last step so far, and the position after the last. */
+  public record Progress(
+      long firstSnapshotId,
+      long firstLogTimeMillis,
+      long lastSnapshotId,
+      long lastLogTimeMillis,
+      long position) {}
+
+  /** Returns {@link #stepCount} for a lake that has {@code totalRowCount} events. */
   public static int computeStepCount(long totalRowCount) {
-    return Math.toIntExact(totalRowCount / STEP_ROW_COUNT + 1);
+    return Math.toIntExact(totalRowCount / MIN_STEP_ROW_COUNT + 1);
   }
 
   /** Returns the description of a failure up to the row's values, such as {@code for a=1}. */
@@ -42,17 +68,30 @@ public record Backfill(
     return failure.replaceFirst("(?s) for \\S+=.*", "");
   }
 
-  /** Counts the steps up to and including {@code snapshotId}. */
-  public int countSteps(long snapshotId) {
-    if (stepSnapshotIds.isEmpty() || snapshotId >= stepSnapshotIds.getLast()) {
-      return stepSnapshotIds.size();
-    }
-    int index = Collections.binarySearch(stepSnapshotIds, snapshotId);
-    return index >= 0 ? index + 1 : -index - 1;
+  static Backfill create(int viewId, String viewName, int schemaVersion, int stepCount) {
+    return new Backfill(
+        viewId, viewName, schemaVersion, stepCount, List.of(), null, List.of(), NOT_READY, null);
   }
 
-  public boolean hasAllSteps() {
-    return stepSnapshotIds.size() == stepCount;
+  public ListedSteps getListedSteps() {
+    return new ListedSteps(stepCount, stepSnapshotIds);
+  }
+
+  /** Returns the position after the last step so far. */
+  public long getPosition() {
+    if (progress != null) {
+      return progress.position();
+    }
+    return hasAllSteps(Long.MAX_VALUE)
+        ? END_POSITION
+        : getListedSteps().computeEndRank(Long.MAX_VALUE);
+  }
+
+  /** Returns whether the last step is at or before {@code snapshotId}. */
+  public boolean hasAllSteps(long snapshotId) {
+    return progress == null
+        ? getListedSteps().isComplete(snapshotId)
+        : progress.position() == END_POSITION && progress.lastSnapshotId() <= snapshotId;
   }
 
   public boolean isReady() {
@@ -60,40 +99,79 @@ public record Backfill(
   }
 
   public int computePercent() {
-    return isReady() ? 100 : (int) (99L * stepSnapshotIds.size() / stepCount);
+    return isReady() ? 100 : (int) (99 * computeShare(getPosition()));
   }
 
-  Backfill addStep(long snapshotId) {
-    List<Long> snapshotIds =
-        ImmutableList.<Long>builder().addAll(stepSnapshotIds).add(snapshotId).build();
+  /** Extrapolates the time of the steps so far. Returns null before the second, and at the end. */
+  public @Nullable Long estimateRemainingMillis() {
+    if (progress == null
+        || isReady()
+        || failure != null
+        || progress.lastSnapshotId() == progress.firstSnapshotId()) {
+      return null;
+    }
+    long elapsedMillis = progress.lastLogTimeMillis() - progress.firstLogTimeMillis();
+    double share = computeShare(progress.position());
+    double initialShare = computeShare(getListedSteps().computeEndRank(Long.MAX_VALUE));
+    return Math.round(elapsedMillis * (1 - share) / (share - initialShare));
+  }
+
+  private static double computeShare(long position) {
+    double phases = (double) position / PHASE_LENGTH;
+    return phases <= 1 ? SCAN_SHARE * phases : 1 - (1 - SCAN_SHARE) * (2 - phases);
+  }
+
+  Backfill addStep(long endPosition, LogEntry entry) {
+    Progress advanced =
+        new Progress(
+            progress == null ? entry.snapshotId() : progress.firstSnapshotId(),
+            progress == null ? entry.logTimeMillis() : progress.firstLogTimeMillis(),
+            entry.snapshotId(),
+            entry.logTimeMillis(),
+            endPosition);
+    return withSteps(stepSnapshotIds, advanced);
+  }
+
+  Backfill addListedStep(int stepIndex, long entryId) {
+    return withSteps(getListedSteps().addStep(stepIndex, entryId).snapshotIds(), null);
+  }
+
+  /** A view that is ready needs no list of buckets. */
+  Backfill confirm(int bucketId, int bucketCount, long snapshotId) {
+    List<Integer> bucketIds =
+        Stream.concat(confirmedBucketIds.stream(), Stream.of(bucketId)).distinct().toList();
+    return bucketIds.size() == bucketCount
+        ? withOutcome(List.of(), snapshotId, null)
+        : withOutcome(bucketIds, NOT_READY, null);
+  }
+
+  Backfill fail(String reason) {
+    return withOutcome(List.of(), NOT_READY, reason);
+  }
+
+  private Backfill withSteps(List<Long> snapshotIds, @Nullable Progress newProgress) {
     return new Backfill(
         viewId,
         viewName,
         schemaVersion,
         stepCount,
         snapshotIds,
+        newProgress,
         confirmedBucketIds,
         NOT_READY,
         null);
   }
 
-  Backfill confirm(int bucketId, int bucketCount, long snapshotId) {
-    List<Integer> bucketIds =
-        Stream.concat(confirmedBucketIds.stream(), Stream.of(bucketId)).distinct().toList();
-    long readyId = bucketIds.size() == bucketCount ? snapshotId : NOT_READY;
-    return new Backfill(
-        viewId, viewName, schemaVersion, stepCount, stepSnapshotIds, bucketIds, readyId, null);
-  }
-
-  Backfill fail(String reason) {
+  private Backfill withOutcome(List<Integer> bucketIds, long readyId, @Nullable String reason) {
     return new Backfill(
         viewId,
         viewName,
         schemaVersion,
         stepCount,
         stepSnapshotIds,
-        confirmedBucketIds,
-        NOT_READY,
+        progress,
+        bucketIds,
+        readyId,
         reason);
   }
 }

@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.RecordVerification.class, name = "record_verification"),
   @JsonSubTypes.Type(value = Command.ChangeSchema.class, name = "change_schema"),
   @JsonSubTypes.Type(value = Command.AdvanceBackfill.class, name = "advance_backfill"),
+  @JsonSubTypes.Type(value = Command.TakeBackfillStep.class, name = "take_backfill_step"),
   @JsonSubTypes.Type(value = Command.ReportBackfill.class, name = "report_backfill"),
   @JsonSubTypes.Type(value = Command.StartSplit.class, name = "start_split"),
   @JsonSubTypes.Type(value = Command.FinishSplit.class, name = "finish_split"),
@@ -219,7 +220,11 @@ public sealed interface Command {
     }
   }
 
-  /** Takes a step of a {@link Backfill} in this snapshot, if that step is the next one. */
+  /** Gives this snapshot a {@link BackfillStep} of a change's views. From feature level 4. */
+  record TakeBackfillStep(int schemaVersion, long startPosition, long endPosition)
+      implements Command {}
+
+  /** Up to feature level 3; see {@link io.snaproll.lake.migration.ListedSteps}. */
   record AdvanceBackfill(int viewId, int stepIndex) implements Command {}
 
   /**

@@ -338,7 +338,8 @@ public final class LakeState {
             entry.commitTimeMillis(),
             entry.logTimeMillis(),
             latest.totalRowCount() + rowCount,
-            List.copyOf(files));
+            List.copyOf(files),
+            schemaChanges.findStep(entry.snapshotId()));
     snapshots.add(snapshot);
     snapshots.trim(oldestRetainedSnapshotId, getPackedSnapshotId());
     if (rules.featureLevel() == 1) {
@@ -426,7 +427,8 @@ public final class LakeState {
       case Command.ChangeSchema change -> changeSchema(change, entry);
       case Command.UpdateSource update -> sourceRules.execute(update, entry);
       case Command.AdvanceBackfill step ->
-          schemaChanges.advance(step, entry.snapshotId(), rules.featureLevel());
+          schemaChanges.addListedStep(step, entry.snapshotId(), rules.featureLevel());
+      case Command.TakeBackfillStep step -> schemaChanges.takeStep(step, entry);
       case Command.ReportBackfill report -> schemaChanges.report(report, entry.snapshotId());
       case Command.StartSplit(int newBucketId) -> {
         if (schemaChanges.tryStartSplit(newBucketId, entry.snapshotId())) {

@@ -1,5 +1,6 @@
 package io.snaproll.lake;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.common.Json;
 import io.snaproll.common.StoredFormat;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -24,17 +26,28 @@ public record PackIndex(List<Pack> children, List<Segment> segments) {
    * @param commitIntervals for each snapshot but the first, the milliseconds since the previous
    *     commit as recorded, modulo 2^64, as LEB128
    * @param slices at most one for each table
+   * @param backfillSteps those of its snapshots; absent below feature level 4
    */
   public record Segment(
       long firstSnapshotId,
       long lastSnapshotId,
       long firstCommitTimeMillis,
       byte[] commitIntervals,
-      List<Slice> slices)
+      List<Slice> slices,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<BackfillStep> backfillSteps)
       implements SnapshotRange {
+    public Segment {
+      backfillSteps = Objects.requireNonNullElse(backfillSteps, List.of());
+    }
+
     public Segment withSlices(List<Slice> newSlices) {
       return new Segment(
-          firstSnapshotId, lastSnapshotId, firstCommitTimeMillis, commitIntervals, newSlices);
+          firstSnapshotId,
+          lastSnapshotId,
+          firstCommitTimeMillis,
+          commitIntervals,
+          newSlices,
+          backfillSteps);
     }
   }
 

@@ -2,6 +2,7 @@ package io.snaproll.lake;
 
 import com.google.common.collect.Sets;
 import io.snaproll.common.ErrorCode;
+import io.snaproll.lake.migration.ListedSteps;
 import io.snaproll.schema.SchemaDefinition;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,7 @@ final class SchemaChanges {
   private final SchemaCatalog catalog;
   private final LakeConfig config;
   private SchemaHistory history;
+  private @Nullable BackfillStep lastStep;
 
   SchemaChanges(SchemaCatalog catalog, LakeConfig config, Manifest manifest) {
     this.catalog = catalog;
@@ -68,36 +70,43 @@ final class SchemaChanges {
     history = changed.dropViews(views.droppedIds());
     for (Map.Entry<Integer, String> view : views.createdNamesById().entrySet()) {
       Backfill backfill =
-          new Backfill(
-              view.getKey(),
-              view.getValue(),
-              version + 1,
-              command.backfillStepCount(),
-              List.of(),
-              List.of(),
-              Backfill.NOT_READY,
-              null);
+          Backfill.create(view.getKey(), view.getValue(), version + 1, command.backfillStepCount());
       history = history.putBackfill(backfill, entryId);
     }
     return new Outcome.Applied();
   }
 
-  /**
-   * An entry takes one step of a view at most. From feature level 4, the other views of its change
-   * take that step too.
-   */
-  Outcome advance(Command.AdvanceBackfill command, long entryId, int featureLevel) {
-    Backfill named = findActiveBackfill(command.viewId());
-    for (Backfill backfill : history.backfills().values()) {
-      if (named != null
-          && (backfill.viewId() == named.viewId()
-              || (featureLevel >= 4 && backfill.schemaVersion() == named.schemaVersion()))
-          && findActiveBackfill(backfill.viewId()) != null
-          && !backfill.hasAllSteps()
-          && command.stepIndex() == backfill.stepSnapshotIds().size()
-          && command.stepIndex() == backfill.countSteps(entryId - 1)) {
-        history = history.putBackfill(backfill.addStep(entryId), entryId);
+  /** An entry takes one step at most, and ignores one that no view is due for. */
+  Outcome takeStep(Command.TakeBackfillStep command, LogEntry entry) {
+    long entryId = entry.snapshotId();
+    List<Backfill> due =
+        history.backfills().values().stream()
+            .filter(backfill -> backfill.schemaVersion() == command.schemaVersion())
+            .filter(backfill -> findActiveBackfill(backfill.viewId()) != null)
+            .filter(backfill -> backfill.getPosition() == command.startPosition())
+            .toList();
+    if (findStep(entryId) == null
+        && !due.isEmpty()
+        && command.startPosition() < command.endPosition()
+        && command.endPosition() <= Backfill.END_POSITION) {
+      for (Backfill backfill : due) {
+        history = history.putBackfill(backfill.addStep(command.endPosition(), entry), entryId);
       }
+      List<Integer> viewIds = due.stream().map(Backfill::viewId).sorted().toList();
+      lastStep = new BackfillStep(entryId, viewIds, command.startPosition(), command.endPosition());
+    }
+    return new Outcome.Applied();
+  }
+
+  /** Returns the step of the entry that is being applied. */
+  @Nullable BackfillStep findStep(long entryId) {
+    return lastStep != null && lastStep.snapshotId() == entryId ? lastStep : null;
+  }
+
+  Outcome addListedStep(Command.AdvanceBackfill command, long entryId, int featureLevel) {
+    Backfill backfill = findActiveBackfill(command.viewId());
+    if (backfill != null && featureLevel <= ListedSteps.LAST_FEATURE_LEVEL) {
+      history = history.putBackfill(backfill.addListedStep(command.stepIndex(), entryId), entryId);
     }
     return new Outcome.Applied();
   }
@@ -152,7 +161,7 @@ final class SchemaChanges {
    */
   boolean acceptsEvents(int schemaVersion) {
     for (Backfill backfill : history.backfills().values()) {
-      if (backfill.schemaVersion() > schemaVersion && backfill.hasAllSteps()) {
+      if (backfill.schemaVersion() > schemaVersion && backfill.hasAllSteps(Long.MAX_VALUE)) {
         return false;
       }
     }

@@ -63,10 +63,11 @@ public record SchemaHistory(
         .sum();
   }
 
-  /** Returns whether some backfill has a step at {@code id}. */
-  public boolean hasStep(long id) {
+  /** Returns whether {@code id} is from the first to the last {@link BackfillStep} of some view. */
+  boolean isWithinSteps(long id) {
     for (Backfill backfill : backfills.values()) {
-      if (backfill.countSteps(id) > backfill.countSteps(id - 1)) {
+      Backfill.Progress progress = backfill.progress();
+      if (progress != null && progress.firstSnapshotId() <= id && id <= progress.lastSnapshotId()) {
         return true;
       }
     }

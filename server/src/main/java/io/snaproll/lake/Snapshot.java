@@ -1,6 +1,8 @@
 package io.snaproll.lake;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One commit. Its events are those of {@code files}, in list order and then row order.
@@ -14,7 +16,17 @@ public record Snapshot(
     long commitTimeMillis,
     long logTimeMillis,
     long totalRowCount,
-    List<CommittedFile> files) {
+    List<CommittedFile> files,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackfillStep backfillStep) {
+
+  public Snapshot(
+      long id,
+      long commitTimeMillis,
+      long logTimeMillis,
+      long totalRowCount,
+      List<CommittedFile> files) {
+    this(id, commitTimeMillis, logTimeMillis, totalRowCount, files, null);
+  }
 
   /** A file whose rows count, except those of requests that repeated an idempotency key. */
   public record CommittedFile(EventFile file, List<Integer> rejectedRequestIndexes) {}

@@ -2,14 +2,17 @@ package io.snaproll.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import io.snaproll.common.ByteWriter;
 import io.snaproll.lake.Snapshot;
+import io.snaproll.merge.index.BackfillKeys;
+import io.snaproll.merge.index.IndexScan;
 import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.Overlay;
 import io.snaproll.merge.index.RankRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.function.BiConsumer;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,8 @@ final class BucketEntries {
 
   /** The last sealed overlay, which a lookup may still be reading when its flush ends. */
   private @Nullable Overlay retiredOverlay;
+
+  private @Nullable IndexScan openScan;
 
   BucketEntries(KeyIndex index) {
     this.index = index;
@@ -64,18 +69,41 @@ final class BucketEntries {
     return getAll(keys, keyIndex, 1)[0];
   }
 
-  /** Like {@link KeyIndex#scan}. */
-  void scan(RankRange range, BiConsumer<byte[], byte[]> consumer) throws IOException {
-    overlay.scan(range, consumer);
+  /** The scan omits later puts. No overlay may be sealed before {@link #closeScan}. */
+  IndexScan openScan(RankRange range, long keyTags) throws IOException {
+    IndexScan scan = new IndexScan(range, keyTags);
+    openScan = scan;
+    scan.addOverlay(overlay);
     Overlay sealed = sealedOverlay;
     if (sealed != null) {
-      sealed.scan(range, consumer);
+      scan.addOverlay(sealed);
     }
-    index.scan(range, consumer);
+    index.addToScan(scan);
+    return scan;
+  }
+
+  void closeScan() {
+    if (openScan != null) {
+      openScan.close();
+      openScan = null;
+    }
+  }
+
+  /** Stores an entry whose key is of {@link BackfillKeys}. */
+  void putBackfillEntry(KeyBatch key, ByteWriter value) {
+    overlay.getCompanion().put(key, 0, value);
+  }
+
+  /** Moves the new entries of backfills to {@code directory} if they take too much heap. */
+  void limitBackfillEntries(long maxHeapBytes, Path directory) throws IOException {
+    if (overlay.getCompanion().estimateHeapBytes() > maxHeapBytes) {
+      overlay.getCompanion().moveToRun(directory);
+    }
   }
 
   /** Frees the disk space of all overlays. No other method may run, now or later. */
   void close() {
+    closeScan();
     overlay.deleteSpillFile();
     if (retiredOverlay != null) {
       retiredOverlay.deleteSpillFile();
@@ -95,7 +123,7 @@ final class BucketEntries {
 
   /** Frees the disk space of the sealed overlay, once it is written. No lookup may be running. */
   void releaseWrittenOverlay() {
-    if (retiredOverlay != null && sealedOverlay == null) {
+    if (retiredOverlay != null && sealedOverlay == null && openScan == null) {
       retiredOverlay.deleteSpillFile();
       retiredOverlay = null;
     }

@@ -1,6 +1,7 @@
 package io.snaproll.merge;
 
 import io.snaproll.lake.Backfill;
+import io.snaproll.lake.BackfillSteps;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.SchemaCatalog;
@@ -32,6 +33,7 @@ final class BucketMerger implements Merger {
   private final int bucketId;
   private final Lake lake;
   private final BucketEntries entries;
+  private final BucketBackfills backfills;
   private final LongAdder staleEventCount;
   private final SchemaCatalog catalog;
   private final BucketEraser eraser;
@@ -61,8 +63,14 @@ final class BucketMerger implements Merger {
       return new SnapshotMerge.Context(
           entries,
           new StoredValues(entries, keys),
-          new ChunkWriter(lake, bucketId, snapshots.getFirst().snapshotId(), groupCount),
+          new ChunkWriter(
+              lake,
+              bucketId,
+              snapshots.getFirst().snapshotId(),
+              groupCount,
+              backfills::deferChanges),
           codecs,
+          backfills,
           staleEventCount);
     }
 
@@ -101,10 +109,12 @@ final class BucketMerger implements Merger {
     }
   }
 
-  BucketMerger(Lake lake, int bucketId, KeyIndex index, LongAdder staleEventCount) {
+  BucketMerger(
+      Lake lake, BackfillSteps steps, int bucketId, KeyIndex index, LongAdder staleEventCount) {
     this.bucketId = bucketId;
     this.staleEventCount = staleEventCount;
     entries = new BucketEntries(index);
+    backfills = new BucketBackfills(lake, steps, entries, bucketId);
     codecs =
         new RowCodecCache(
             key -> entries.get(key, 0),
@@ -150,7 +160,7 @@ final class BucketMerger implements Merger {
       if (overflow != null) {
         String failure = ViewProjector.decodeOverflow(overflow);
         reports.add(new Command.ReportBackfill(backfill.viewId(), bucketId, failure));
-      } else if (backfill.countSteps(snapshotId) == backfill.stepCount()
+      } else if (backfill.hasAllSteps(snapshotId)
           && !backfill.confirmedBucketIds().contains(bucketId)) {
         reports.add(new Command.ReportBackfill(backfill.viewId(), bucketId, null));
       }
@@ -222,7 +232,8 @@ final class BucketMerger implements Merger {
       prepareCodecs(schema);
       projector = new ViewProjector(schema, versions.history(), erasedViews, entries);
     }
-    projector.beginSnapshot(versions.history(), snapshotId, keys);
+    backfills.beginSnapshot(snapshotId);
+    projector.beginSnapshot(versions.history(), backfills, snapshotId, keys);
     return projector;
   }
 

@@ -80,6 +80,7 @@ final class BucketReplica {
   private long nextDownloadMillis = Long.MIN_VALUE;
   private long missingBytes;
   private int pendingCompactionCount;
+  private int pendingReportCount;
   private boolean compactingLargeRuns;
   private boolean diskBound;
   private boolean merging;
@@ -88,7 +89,6 @@ final class BucketReplica {
   private boolean checkpointing;
   private boolean downloading;
   private boolean stopped;
-  private boolean reporting;
   private boolean hasWaitingSubscriber;
   private @Nullable IOException indexFailure;
 
@@ -101,8 +101,14 @@ final class BucketReplica {
     Cluster cluster = context.cluster();
     merger =
         isOperator()
-            ? new OperatorMerger(cluster.lake(), cluster.environment(), bucketId, index)
-            : new BucketMerger(cluster.lake(), bucketId, index, context.staleEventCount());
+            ? new OperatorMerger(
+                cluster.lake(), cluster.environment(), context.backfillSteps(), bucketId, index)
+            : new BucketMerger(
+                cluster.lake(),
+                context.backfillSteps(),
+                bucketId,
+                index,
+                context.staleEventCount());
     changeLog = new ChangeLog(cluster.lake(), bucketId);
     entries = merger.getEntries();
     long emptySnapshotId =
@@ -321,6 +327,10 @@ final class BucketReplica {
     try {
       long diskReadCount = entries.getDiskReadCount();
       ChangeRange range = merger.resume();
+      if (!merger.isFinished()) {
+        entries.limitBackfillEntries(
+            2 * bufferBytes, context.cluster().environment().temporaryDirectory());
+      }
       List<Command.ReportBackfill> reports =
           merger.listBackfillReports(range.end().snapshotId() - 1);
       return () -> {
@@ -328,7 +338,7 @@ final class BucketReplica {
             merger.isFinished()
                 ? MergeState.FINISHED
                 : merger.hasInput() ? MergeState.HAS_INPUT : MergeState.AWAITING_INPUT;
-        reports.forEach(this::propose);
+        proposeReports(reports);
         diskBound = entries.getDiskReadCount() > diskReadCount;
         tail.append(range, context.getNowMillis());
         unsealedChangeBytes += range.estimateSizeBytes();
@@ -425,13 +435,15 @@ final class BucketReplica {
   }
 
   /** A report that is skipped or lost comes again with the next merge. */
-  private void propose(Command.ReportBackfill report) {
-    if (!reporting) {
-      reporting = true;
-      context
-          .cluster()
-          .proposer()
-          .propose(report, _ -> context.coordinator().execute(() -> reporting = false));
+  private void proposeReports(List<Command.ReportBackfill> reports) {
+    if (pendingReportCount == 0) {
+      pendingReportCount = reports.size();
+      for (Command.ReportBackfill report : reports) {
+        context
+            .cluster()
+            .proposer()
+            .propose(report, _ -> context.coordinator().execute(() -> pendingReportCount--));
+      }
     }
   }
 

@@ -12,6 +12,7 @@ import io.snaproll.schema.Projection;
 import io.snaproll.schema.View;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Cuts the changes of consecutive snapshots into chunks. A subscriber may switch replicas between
@@ -30,6 +31,7 @@ final class ChunkWriter implements OperatorOutput {
 
   private final int bucketId;
   private final SizeThresholds thresholds;
+  private final UnaryOperator<byte[]> groupFilter;
   private final ChangeWriter changes;
   private final RowChangeWriter rowChanges;
   private List<ChangeChunk> chunks = new ArrayList<>();
@@ -42,8 +44,15 @@ final class ChunkWriter implements OperatorOutput {
   private long inputBytes;
   private long outputBytes;
 
-  ChunkWriter(Lake lake, int bucketId, long firstSnapshotId, int expectedGroupCount) {
+  /** {@code groupFilter} returns those of a chunk's records for the shards that stay in it. */
+  ChunkWriter(
+      Lake lake,
+      int bucketId,
+      long firstSnapshotId,
+      int expectedGroupCount,
+      UnaryOperator<byte[]> groupFilter) {
     this.bucketId = bucketId;
+    this.groupFilter = groupFilter;
     thresholds = lake.thresholds();
     maxSumBytes = thresholds.chunkBytes();
     LakeConfig config = lake.config();
@@ -89,6 +98,19 @@ final class ChunkWriter implements OperatorOutput {
     return appendedWeight;
   }
 
+  void cutChunk() {
+    finishChunk(false);
+  }
+
+  /** Adds a chunk of records for the shards, which no filter sees, after {@link #cutChunk}. */
+  void appendChunk(byte[] groupChanges) {
+    addChunk(groupChanges, false);
+  }
+
+  long getTypicalChunkBytes() {
+    return maxSumBytes / KEY_WEIGHT;
+  }
+
   void finishSnapshot() {
     finishChunk(true);
   }
@@ -101,7 +123,7 @@ final class ChunkWriter implements OperatorOutput {
   /** Returns whether the merge should return {@link #takeRange} before its next change. */
   @Override
   public boolean shouldYield() {
-    return outputBytes >= maxSumBytes / KEY_WEIGHT || inputBytes >= thresholds.yieldBytes();
+    return outputBytes >= getTypicalChunkBytes() || inputBytes >= thresholds.yieldBytes();
   }
 
   /** Removes the finished chunks. */
@@ -115,8 +137,11 @@ final class ChunkWriter implements OperatorOutput {
   }
 
   private void finishChunk(boolean endsSnapshot) {
-    ChangeChunk chunk =
-        new ChangeChunk(position, endsSnapshot, rowChanges.finish(changes.finish()));
+    addChunk(rowChanges.finish(groupFilter.apply(changes.finish())), endsSnapshot);
+  }
+
+  private void addChunk(byte[] content, boolean endsSnapshot) {
+    ChangeChunk chunk = new ChangeChunk(position, endsSnapshot, content);
     if (!chunk.canBeOmitted()) {
       chunks.add(chunk);
       outputBytes += chunk.estimateSizeBytes();

@@ -1,7 +1,5 @@
 package io.snaproll.merge;
 
-import io.snaproll.lake.Backfill;
-import io.snaproll.lake.SchemaHistory;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +38,7 @@ final class EventInput implements PipelineInput {
         replica.beginMerge(snapshots);
       }
     }
-    SchemaHistory history = context.cluster().lake().catalog().getVersions().history();
-    long rowCount = history.hasStep(snapshots.getLast().snapshotId()) ? Backfill.STEP_ROW_COUNT : 0;
+    long rowCount = 0;
     for (SnapshotEvents snapshot : snapshots) {
       rowCount += snapshot.rowCount();
     }

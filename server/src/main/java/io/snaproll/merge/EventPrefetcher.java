@@ -3,7 +3,6 @@ package io.snaproll.merge;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Pack;
-import io.snaproll.lake.SchemaHistory;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.datafile.EventReader;
 import io.snaproll.lake.datafile.SmallFiles;
@@ -93,10 +92,9 @@ final class EventPrefetcher {
   List<SnapshotEvents> take() {
     List<SnapshotEvents> taken = new ArrayList<>();
     long takenBytes = 0;
-    SchemaHistory history = cluster.lake().catalog().getVersions().history();
     boolean hasStep = false;
     while (takenBytes < targetBatchBytes && !hasStep && buffered.containsKey(nextTakeSnapshotId)) {
-      hasStep = history.hasStep(nextTakeSnapshotId);
+      hasStep = context.backfillSteps().mayHaveStep(nextTakeSnapshotId);
       SnapshotEvents events = buffered.remove(nextTakeSnapshotId);
       taken.add(events);
       takenBytes += events.sizeBytes();

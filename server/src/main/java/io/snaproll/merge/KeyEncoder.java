@@ -3,6 +3,7 @@ package io.snaproll.merge;
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.common.UuidText;
+import io.snaproll.merge.index.IndexScan;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
 import java.util.Arrays;
@@ -45,9 +46,27 @@ final class KeyEncoder {
    */
   boolean tryDecode(byte[] key, RowBatch rows, int rowIndex) {
     ByteReader reader = new ByteReader(key);
-    if (reader.readUnsigned() != table.id() + 1L) {
+    if (readTableId(reader) != table.id()) {
       return false;
     }
+    readColumns(reader, rows, rowIndex);
+    return true;
+  }
+
+  /** Reads the start of any key of an index. Returns -1 unless it is that of a row. */
+  static int readTableId(ByteReader reader) {
+    return reader.readUnsignedInt() - 1;
+  }
+
+  /** Returns the tag of a table's keys; see {@link IndexScan}. */
+  static long computeKeyTag(int tableId) {
+    ByteWriter prefix = new ByteWriter();
+    prefix.writeUnsigned(tableId + 1L);
+    return IndexScan.computeKeyTag(prefix.array()[0]);
+  }
+
+  /** Sets the key columns of a row to what follows the table id of a key. */
+  void readColumns(ByteReader reader, RowBatch rows, int rowIndex) {
     for (int columnIndex : columnIndexes) {
       if (varchars[columnIndex]) {
         rows.setBytes(columnIndex, rowIndex, readText(reader));
@@ -55,7 +74,6 @@ final class KeyEncoder {
         rows.setLong(columnIndex, rowIndex, reader.readSigned());
       }
     }
-    return true;
   }
 
   private static byte[] readText(ByteReader reader) {

@@ -1,6 +1,7 @@
 package io.snaproll.merge;
 
 import io.snaproll.cluster.Cluster;
+import io.snaproll.lake.BackfillSteps;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
 import io.snaproll.lake.Snapshot;
@@ -25,6 +26,7 @@ import java.util.function.BiFunction;
 record MergeContext(
     Cluster cluster,
     ChangeFeed feed,
+    BackfillSteps backfillSteps,
     Purpose purpose,
     Executor coordinator,
     Workers liveWorkers,
@@ -77,6 +79,7 @@ record MergeContext(
     return new MergeContext(
         cluster,
         feed,
+        new BackfillSteps(cluster.lake().store(), cluster.lake().catalog(), cluster::state),
         Purpose.LIVE,
         coordinator,
         Workers.create(environment::createExecutor, "merge-live", environment.processorCount()),
@@ -100,6 +103,7 @@ record MergeContext(
     return new MergeContext(
         cluster,
         feed,
+        backfillSteps,
         Purpose.REGENERATION,
         coordinator,
         replayWorkers,

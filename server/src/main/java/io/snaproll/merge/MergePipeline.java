@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,9 @@ final class MergePipeline {
 
   /** Each task may hold the buffers of one unfinished merge. */
   private static final int MAX_TASK_COUNT = 16;
+
+  /** An input may skip the many ids that a restore lost. */
+  private static final int MAX_CHECKED_SNAPSHOT_COUNT = 64;
 
   private final MergeContext context;
   private final List<BucketReplica> replicas = new ArrayList<>();
@@ -119,9 +123,10 @@ final class MergePipeline {
       if (hasInput()) {
         startTasks(hasOversizedChunks ? 1 : MAX_TASK_COUNT, () -> {}, mergeExecutor);
       } else {
+        long firstSnapshotId = input.getTakenSnapshotId() + 1;
         PipelineInput.Step step = input.beginStep(replicas, workers);
         if (step != null) {
-          startStep(step, mergeExecutor);
+          startStep(step, hasBackfillStep(firstSnapshotId), mergeExecutor);
         }
       }
     }
@@ -214,11 +219,20 @@ final class MergePipeline {
     return sealedBytes > maxSealedBytes;
   }
 
-  private void startStep(PipelineInput.Step step, Executor workerExecutor) {
+  /** Returns whether the input that was taken from {@code firstSnapshotId} on may have one. */
+  private boolean hasBackfillStep(long firstSnapshotId) {
+    long lastId = input.getTakenSnapshotId();
+    return LongStream.rangeClosed(
+            Math.max(firstSnapshotId, lastId - MAX_CHECKED_SNAPSHOT_COUNT), lastId)
+        .anyMatch(context.backfillSteps()::mayHaveStep);
+  }
+
+  private void startStep(
+      PipelineInput.Step step, boolean hasBackfillStep, Executor workerExecutor) {
     hasOversizedChunks = false;
     boolean isDiskBound = replicas.stream().anyMatch(BucketReplica::isDiskBound);
     long taskCount =
-        isLazy()
+        isLazy() || hasBackfillStep
             ? MAX_TASK_COUNT
             : step.rowCount() / (isDiskBound ? MIN_ROWS_PER_DISK_BOUND_TASK : MIN_ROWS_PER_TASK);
     startTasks(

@@ -1,6 +1,7 @@
 package io.snaproll.merge;
 
 import io.snaproll.dataflow.Stage;
+import io.snaproll.lake.BackfillSteps;
 import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Lake;
@@ -28,6 +29,7 @@ final class OperatorMerger implements Merger {
   private final int stageNumber;
   private final int destinationId;
   private final BucketEntries entries;
+  private final BucketBackfills backfills;
   private final ErasedViews erasedViews;
   private final Deque<Input> inputs = new ArrayDeque<>();
   private int changeIndex;
@@ -39,13 +41,15 @@ final class OperatorMerger implements Merger {
 
   private boolean isWithinSnapshot;
 
-  OperatorMerger(Lake lake, Environment environment, int bucketId, KeyIndex index) {
+  OperatorMerger(
+      Lake lake, Environment environment, BackfillSteps steps, int bucketId, KeyIndex index) {
     this.lake = lake;
     this.environment = environment;
     this.bucketId = bucketId;
     stageNumber = lake.getBucketLayout().getStage(bucketId);
     destinationId = BucketLayout.toDestinationId(bucketId, lake.config().shardCount());
     entries = new BucketEntries(index);
+    backfills = new BucketBackfills(lake, steps, entries, bucketId);
     erasedViews = ErasedViews.fromCatalog(lake.catalog());
   }
 
@@ -73,7 +77,8 @@ final class OperatorMerger implements Merger {
     ChunkWriter writer =
         chunks != null
             ? chunks
-            : new ChunkWriter(lake, bucketId, inputs.getFirst().snapshotId(), 1);
+            : new ChunkWriter(
+                lake, bucketId, inputs.getFirst().snapshotId(), 1, backfills::deferChanges);
     while (!inputs.isEmpty() && resumeInput(inputs.getFirst(), writer)) {
       inputs.removeFirst();
       changeIndex = 0;
@@ -97,6 +102,7 @@ final class OperatorMerger implements Merger {
     Stage operators = prepareStage(input.snapshotId());
     if (!isWithinSnapshot) {
       isWithinSnapshot = true;
+      backfills.beginSnapshot(input.snapshotId());
       writer.beginSnapshot(
           (stageNumber + 1) * lake.config().bucketCount(),
           true,
@@ -111,7 +117,9 @@ final class OperatorMerger implements Merger {
         operators.closeBatch();
       } else {
         if (input.endsSnapshot()) {
-          writer.finishSnapshot();
+          if (!backfills.finishSnapshot(writer)) {
+            return false;
+          }
           isWithinSnapshot = false;
         }
         return true;

@@ -175,23 +175,48 @@ final class RowCodec {
     }
     ByteReader reader = new ByteReader(value);
     decoded.setLong(table.versionColumnIndex(), 0, reader.readSigned());
+    return readFields(reader, value.length, value.length, null);
+  }
+
+  /**
+   * Like {@link #decode}, for the value from {@code offset} to {@code end}. It sets no key column,
+   * and perhaps only {@code readColumns}. Returns null for a tombstone.
+   */
+  @Nullable RowBatch decodeColumns(byte[] array, int offset, int end, boolean[] readColumns) {
+    ByteReader reader = new ByteReader(array);
+    reader.seek(offset);
+    decoded.setLong(table.versionColumnIndex(), 0, reader.readSigned());
+    return reader.position() == end ? null : readFields(reader, end, end - offset, readColumns);
+  }
+
+  private RowBatch readFields(
+      ByteReader reader, int end, int valueBytes, boolean @Nullable [] readColumns) {
     int flags = 0;
     for (int i = 0; i < fields.length; i++) {
       if (i % Byte.SIZE == 0) {
-        flags = reader.hasRemaining() ? reader.readByte() : 0;
+        flags = reader.position() < end ? reader.readByte() : 0;
       }
+      Field field = fields[i];
       boolean isFlagged = (flags & (1 << (i % Byte.SIZE))) != 0;
-      if (isFlagged || !fields[i].nullable()) {
-        readValue(fields[i], isFlagged ? reader.readUnsigned() : 0, reader);
+      long code = isFlagged ? reader.readUnsigned() : 0;
+      if (readColumns != null && !readColumns[field.columnIndex()]) {
+        reader.skip(field.dictionary() == null ? 0 : countTextBytes(code));
+      } else if (isFlagged || !field.nullable()) {
+        readValue(field, code, reader);
       } else {
-        decoded.setNull(fields[i].columnIndex(), 0);
+        decoded.setNull(field.columnIndex(), 0);
       }
     }
     RowBatch row = decoded;
-    if (value.length > maxRetainedBytes) {
+    if (valueBytes > maxRetainedBytes) {
       decoded = createRow(table);
     }
     return row;
+  }
+
+  /** Returns the number of bytes that follow the code of a text. */
+  private static int countTextBytes(long code) {
+    return code == UUID_CODE ? UuidText.PACKED_BYTES : (int) Math.max(0, code - EMPTY_TEXT_CODE);
   }
 
   /** Returns whether each column of {@code table} is a VARCHAR. */
@@ -245,7 +270,7 @@ final class RowCodec {
       decoded.setBytes(field.columnIndex(), 0, field.dictionary().decode((int) code));
     } else {
       int start = reader.position();
-      reader.skip(code == UUID_CODE ? UuidText.PACKED_BYTES : (int) (code - EMPTY_TEXT_CODE));
+      reader.skip(countTextBytes(code));
       decoded.setBytes(
           field.columnIndex(),
           0,

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Applies the version rule to one bucket's events of one snapshot: the highest version wins;
  * between equal versions a delete wins, and otherwise the later event. It first stores the winners
  * and retracts the rows that they replace, then adds the rows that are still current, and then runs
- * the backfill steps. So a row that the same snapshot replaces reaches no view. It can yield after
+ * the backfill step. So a row that the same snapshot replaces reaches no view. It can yield after
  * any change. One thread at a time uses it.
  */
 final class SnapshotMerge {
@@ -23,6 +23,7 @@ final class SnapshotMerge {
       StoredValues storedValues,
       ChunkWriter chunks,
       RowCodecCache codecs,
+      BucketBackfills backfills,
       LongAdder staleEventCount) {}
 
   private enum Phase {
@@ -80,12 +81,11 @@ final class SnapshotMerge {
       batchIndex = 0;
       eventOrdinal = 0;
     }
-    if (!views.resumeBackfills(context.codecs(), chunks)) {
+    if (!views.resumeScans(context.codecs(), chunks)) {
       return false;
     }
     views.saveOverflows();
-    chunks.finishSnapshot();
-    return true;
+    return context.backfills().finishSnapshot(chunks);
   }
 
   private boolean visitEvents() throws IOException {

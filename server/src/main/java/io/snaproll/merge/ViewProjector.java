@@ -14,11 +14,16 @@ import io.snaproll.schema.Contribution;
 import io.snaproll.schema.Projection;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
+import io.snaproll.schema.SharedFlow;
+import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,17 +32,15 @@ import org.jspecify.annotations.Nullable;
  * see {@link Backfill}. One thread at a time uses it.
  */
 final class ViewProjector {
-  private static final RankRange ALL_KEYS = RankRange.ofParts(0, 1, 1);
-
   private static final class Target {
+    /** Views that share a flow are of one schema change, and so cover the same keys. */
+    final List<View> views;
+
     final View view;
     final Projection scan;
     final Contribution contribution;
-    RankRange coveredKeys = ALL_KEYS;
+    RankRange coveredKeys = RankRange.ALL;
     @Nullable String unsavedOverflow;
-
-    /** The rows that the step of the current snapshot has not added yet. */
-    @Nullable OrderedScan stepRows;
 
     /** Ingestion has validated every row that reaches a view which is ready. */
     boolean mayOverflow;
@@ -45,9 +48,10 @@ final class ViewProjector {
     /** Ingestion has not validated the values that an erasure leaves. */
     final boolean readsErasedColumn;
 
-    Target(View view, Projection scan, boolean readsErasedColumn) {
-      this.scan = scan;
-      this.view = view;
+    Target(SharedFlow flow, boolean readsErasedColumn) {
+      scan = flow.projection();
+      views = flow.views();
+      view = views.getFirst();
       this.readsErasedColumn = readsErasedColumn;
       contribution = new Contribution(scan);
     }
@@ -56,36 +60,44 @@ final class ViewProjector {
   private record UnfinishedRow(
       RowBatch rows, int rowIndex, long keyHash, boolean retraction, int nextTargetIndex) {}
 
-  private final int schemaVersion;
+  private final Schema schema;
   private final BucketEntries entries;
   private final Target[][] targetsByTableId;
   private final List<Target> backfilledTargets = new ArrayList<>();
+  private final Deque<BucketBackfills.Scan> scans = new ArrayDeque<>();
+
+  /** During a scan, only the targets of its views. */
+  private Target[][] activeTargetsByTableId;
+
+  private @Nullable RowScan rowScan;
   private @Nullable UnfinishedRow unfinishedRow;
   private @Nullable KeyRange bucketKeys;
 
   ViewProjector(
       Schema schema, SchemaHistory history, ErasedViews erasedViews, BucketEntries entries) {
-    schemaVersion = schema.version();
+    this.schema = schema;
     this.entries = entries;
     targetsByTableId =
         schema.tables().stream()
-            .map(
-                table ->
-                    schema.viewsOf(table).stream()
-                        .filter(view -> !erasedViews.mustSkip(schema, view))
-                        .flatMap(
-                            view ->
-                                view.listScans(table.id()).stream()
-                                    .map(
-                                        scan ->
-                                            new Target(
-                                                view, scan, erasedViews.contains(schema, view))))
-                        .toArray(Target[]::new))
+            .map(table -> createTargets(schema, table, erasedViews))
             .toArray(Target[][]::new);
+    activeTargetsByTableId = targetsByTableId;
     Arrays.stream(targetsByTableId)
         .flatMap(Arrays::stream)
         .filter(target -> history.backfills().containsKey(target.view.id()))
         .forEach(backfilledTargets::add);
+  }
+
+  private static Target[] createTargets(Schema schema, Table table, ErasedViews erasedViews) {
+    List<View> views =
+        schema.viewsOf(table).stream().filter(view -> !erasedViews.mustSkip(schema, view)).toList();
+    return SharedFlow.listDistinct(views, view -> view.listScans(table.id())).stream()
+        .map(
+            flow ->
+                new Target(
+                    flow,
+                    flow.views().stream().allMatch(view -> erasedViews.contains(schema, view))))
+        .toArray(Target[]::new);
   }
 
   /** Returns the key of the entry that describes an overflow of a view, if the bucket had one. */
@@ -117,21 +129,20 @@ final class ViewProjector {
   }
 
   int getSchemaVersion() {
-    return schemaVersion;
+    return schema.version();
   }
 
-  /** Prepares for the events of {@code snapshotId}, which come before its steps. */
-  void beginSnapshot(SchemaHistory history, long snapshotId, KeyRange keys) {
+  /** Prepares for the events of {@code snapshotId}, which come before its scans. */
+  void beginSnapshot(
+      SchemaHistory history, BucketBackfills backfills, long snapshotId, KeyRange keys) {
     bucketKeys = keys;
+    scans.addAll(backfills.listScans());
     for (Target target : backfilledTargets) {
-      Backfill backfill = requireNonNull(history.backfills().get(target.view.id()));
-      int stepIndex = backfill.countSteps(snapshotId - 1);
-      target.coveredKeys = RankRange.ofParts(0, stepIndex, backfill.stepCount());
-      if (backfill.countSteps(snapshotId) > stepIndex) {
-        RankRange range = RankRange.ofParts(stepIndex, stepIndex + 1, backfill.stepCount());
-        target.stepRows = new OrderedScan(entries, range);
+      target.coveredKeys = backfills.getCoveredKeys(target.view.id());
+      target.mayOverflow = false;
+      for (View view : target.views) {
+        target.mayOverflow |= snapshotId < history.getReadySnapshotId(view);
       }
-      target.mayOverflow = snapshotId < backfill.readySnapshotId();
     }
   }
 
@@ -152,7 +163,7 @@ final class ViewProjector {
       boolean retraction,
       int firstTargetIndex,
       ChunkWriter changes) {
-    Target[] targets = targetsByTableId[rows.table().id()];
+    Target[] targets = activeTargetsByTableId[rows.table().id()];
     for (int i = firstTargetIndex; i < targets.length; i++) {
       if (changes.shouldYield()) {
         unfinishedRow = new UnfinishedRow(rows, rowIndex, keyHash, retraction, i);
@@ -183,16 +194,17 @@ final class ViewProjector {
   }
 
   /**
-   * Appends the additions of the snapshot's backfill steps until {@link ChunkWriter#shouldYield},
-   * and returns whether they are complete.
+   * Appends the additions of the snapshot's scans until {@link ChunkWriter#shouldYield}, and
+   * returns whether they are complete.
    */
-  boolean resumeBackfills(RowCodecCache codecs, ChunkWriter changes) throws IOException {
-    for (Target target : backfilledTargets) {
-      RowCodec codec = codecs.getCodec(target.scan.input().id());
-      if (target.stepRows != null && !appendRows(target, target.stepRows, codec, changes)) {
+  boolean resumeScans(RowCodecCache codecs, ChunkWriter changes) throws IOException {
+    while (rowScan != null || !scans.isEmpty()) {
+      RowScan rows = rowScan != null ? rowScan : beginScan(scans.removeFirst(), codecs);
+      if (!resumeRow(changes) || !appendRows(rows, changes)) {
         return false;
       }
-      target.stepRows = null;
+      rowScan = null;
+      activeTargetsByTableId = targetsByTableId;
     }
     return true;
   }
@@ -202,28 +214,39 @@ final class ViewProjector {
     for (Target target : backfilledTargets) {
       if (target.unsavedOverflow != null) {
         ByteWriter description = encodeOverflow(target.unsavedOverflow);
-        entries.getOverlay().put(createOverflowKey(target.view.id()), 0, description);
+        for (View view : target.views) {
+          entries.getOverlay().put(createOverflowKey(view.id()), 0, description);
+        }
         target.unsavedOverflow = null;
       }
     }
   }
 
-  private boolean appendRows(Target target, OrderedScan scan, RowCodec codec, ChunkWriter changes)
-      throws IOException {
-    KeyEncoder keyEncoder = new KeyEncoder(target.scan.input());
-    RowBatch keyRow = new RowBatch(target.scan.input(), 1);
-    keyRow.addRow();
+  private RowScan beginScan(BucketBackfills.Scan scan, RowCodecCache codecs) throws IOException {
+    Set<View> views = Set.copyOf(scan.views());
+    activeTargetsByTableId =
+        Arrays.stream(targetsByTableId)
+            .map(
+                targets ->
+                    Arrays.stream(targets)
+                        .filter(target -> views.contains(target.view))
+                        .toArray(Target[]::new))
+            .toArray(Target[][]::new);
+    Arrays.stream(activeTargetsByTableId)
+        .flatMap(Arrays::stream)
+        .forEach(target -> target.coveredKeys = RankRange.ALL);
+    rowScan = new RowScan(entries, codecs, schema, requireNonNull(bucketKeys), scan);
+    return rowScan;
+  }
+
+  private boolean appendRows(RowScan rows, ChunkWriter changes) throws IOException {
     while (!changes.shouldYield()) {
-      OrderedScan.Entry entry = scan.readNextEntry();
-      if (entry == null) {
+      RowBatch row = rows.readNextRow();
+      if (row == null) {
         return true;
       }
-      changes.recordInput(entry.value().length);
-      if (requireNonNull(bucketKeys).containsHash(entry.keyHash())
-          && keyEncoder.tryDecode(entry.key(), keyRow, 0)
-          && !RowCodec.isTombstone(entry.value())) {
-        appendChange(target, codec.decode(entry.value(), keyRow, 0), 0, false, changes);
-      }
+      changes.recordInput(rows.getEntryBytes());
+      appendChanges(row, 0, rows.getKeyHash(), false, changes);
     }
     return false;
   }
@@ -234,7 +257,9 @@ final class ViewProjector {
     try {
       if (target.scan.evaluate(rows, rowIndex, target.contribution)) {
         if (target.mayOverflow && target.view.hasGroupLimit()) {
-          target.contribution.checkTextSize(target.view);
+          for (int i = 0; i < target.views.size(); i++) {
+            target.contribution.checkTextSize(target.views.get(i));
+          }
         }
         changes.append(target.view, target.scan, target.contribution, retraction ? -1 : 1);
       }

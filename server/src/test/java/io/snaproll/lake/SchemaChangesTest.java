@@ -109,7 +109,7 @@ class SchemaChangesTest {
 
     assertThat(state.toManifest().schemaHistory().backfills().values())
         .singleElement()
-        .matches(backfill -> backfill.viewName().equals("recorded") && backfill.hasAllSteps());
+        .matches(backfill -> backfill.viewName().equals("recorded") && backfill.hasAllSteps(2));
   }
 
   @Test
@@ -134,7 +134,8 @@ class SchemaChangesTest {
     apply(new Command.ChangeSchema(1, drop, 1, null), new Command.AdvanceBackfill(0, 0));
     SchemaHistory history = state.toManifest().schemaHistory();
     assertThat(history.droppedViewIds()).containsExactly(0);
-    assertThat(history.hasStep(2)).isFalse();
+    assertThat(history.backfills().values())
+        .allMatch(backfill -> backfill.stepSnapshotIds().isEmpty());
 
     ObjectNode json = Json.MAPPER.valueToTree(state.toManifest());
     json.remove("rules");

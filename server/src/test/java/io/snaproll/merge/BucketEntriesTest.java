@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.merge.index.FileKeyIndexFactory;
+import io.snaproll.merge.index.IndexScan;
 import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.RankRange;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,16 +35,14 @@ final class BucketEntriesTest {
   @ValueSource(ints = {170, 1_300, Integer.MAX_VALUE})
   void scanReturnsCurrentEntriesInAnOrderThatNoFlushChanges(int flushInterval) throws IOException {
     try (FileKeyIndexFactory factory = createFactory()) {
-      RankRange range = RankRange.ofParts(1, 4, 5);
-      OrderedScan scan = new OrderedScan(writeEntries(factory, flushInterval), range);
-      List<String> keys = new ArrayList<>();
+      RankRange range = IndexScans.selectParts(1, 4, 5);
+      BucketEntries entries = writeEntries(factory, flushInterval);
 
-      for (OrderedScan.Entry entry; (entry = scan.readNextEntry()) != null; ) {
-        keys.add(new String(entry.key(), UTF_8));
-        assertThat(entry.value()).isEqualTo(expectedValues.get(keys.getLast()));
-      }
+      Map<String, byte[]> values =
+          IndexScans.readValues(entries.openScan(range, IndexScan.ALL_KEY_TAGS));
 
-      assertThat(keys)
+      values.forEach((key, value) -> assertThat(value).isEqualTo(expectedValues.get(key)));
+      assertThat(List.copyOf(values.keySet()))
           .isEqualTo(
               expectedValues.keySet().stream()
                   .filter(key -> range.containsHash(encodeKey(key).getHash(0)))

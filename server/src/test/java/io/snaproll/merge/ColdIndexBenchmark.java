@@ -44,7 +44,7 @@ final class ColdIndexBenchmark {
     orders = new OrderStream(lake.schema().tables().getFirst(), "random");
     for (int bucketId = 0; bucketId < BUCKET_COUNT; bucketId++) {
       indexes.add(factory.open(bucketId));
-      mergers.add(new BucketMerger(lake, bucketId, indexes.getLast(), staleEventCount));
+      mergers.add(MergeModel.createMerger(lake, bucketId, indexes.getLast(), staleEventCount));
     }
     snapshotId = indexes.getFirst().getSnapshotId();
     forEachBucket(this::compact);

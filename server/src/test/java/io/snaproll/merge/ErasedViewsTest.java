@@ -241,7 +241,7 @@ final class ErasedViewsTest {
     MemoryKeyIndexFactory factory =
         new MemoryKeyIndexFactory(new MemoryKeyIndexFactory.Disk(), lake);
     BucketMerger.Merge merge =
-        new BucketMerger(lake, 0, factory.open(0), new LongAdder())
+        MergeModel.createMerger(lake, 0, factory.open(0), new LongAdder())
             .beginMerge(
                 List.of(SnapshotEvents.partition(1, List.of(rows), lake.getBucketLayout())));
     List<ChangeRange> ranges = new ArrayList<>();

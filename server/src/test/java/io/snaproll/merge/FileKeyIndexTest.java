@@ -5,7 +5,6 @@ import static io.snaproll.merge.IndexRows.assertValues;
 import static io.snaproll.merge.IndexRows.createOverlay;
 import static io.snaproll.merge.IndexRows.createRows;
 import static io.snaproll.merge.IndexRows.write;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,7 +23,6 @@ import io.snaproll.merge.index.FileKeyIndexFactory;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.KeyIndex.Tier;
-import io.snaproll.merge.index.RankRange;
 import io.snaproll.store.InterceptedStore;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -79,14 +77,12 @@ final class FileKeyIndexTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 7, 1_000})
-  void scansEachKeyInOnePartWithItsNewestValueFirst(int partCount) throws IOException {
+  void scansEachKeyInOnePartWithItsNewestValue(int partCount) throws IOException {
     KeyIndex index = createCheckpoints(3);
     Map<String, String> scanned = new HashMap<>();
     for (int i = 0; i < partCount; i++) {
-      Map<String, String> part = new HashMap<>();
-      index.scan(
-          RankRange.ofParts(i, i + 1, partCount),
-          (key, value) -> part.putIfAbsent(new String(key, UTF_8), new String(value, UTF_8)));
+      Map<String, String> part =
+          IndexScans.readTexts(index, IndexScans.selectParts(i, i + 1, partCount));
       part.forEach((key, value) -> assertThat(scanned.put(key, value)).isNull());
     }
     assertThat(scanned).isEqualTo(createRows(0, 3));

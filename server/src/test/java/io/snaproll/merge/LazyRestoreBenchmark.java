@@ -61,7 +61,7 @@ final class LazyRestoreBenchmark {
       for (int bucketId = 0; bucketId < BUCKET_COUNT; bucketId++) {
         indexes.add(factory.open(bucketId));
         indexes.getLast().restore(Long.MAX_VALUE, Long.MAX_VALUE);
-        mergers.add(new BucketMerger(lake, bucketId, indexes.getLast(), new LongAdder()));
+        mergers.add(MergeModel.createMerger(lake, bucketId, indexes.getLast(), new LongAdder()));
       }
       snapshotId = indexes.getFirst().getSnapshotId();
       System.out.printf(

@@ -5,7 +5,6 @@ import static io.snaproll.merge.IndexRows.assertValues;
 import static io.snaproll.merge.IndexRows.createOverlay;
 import static io.snaproll.merge.IndexRows.createRows;
 import static io.snaproll.merge.IndexRows.write;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -281,10 +280,6 @@ final class LazyRestoreTest {
   }
 
   private static Map<String, String> scanRows(KeyIndex index) throws IOException {
-    Map<String, String> rows = new HashMap<>();
-    index.scan(
-        RankRange.ofParts(0, 1, 1),
-        (key, value) -> rows.putIfAbsent(new String(key, UTF_8), new String(value, UTF_8)));
-    return rows;
+    return IndexScans.readTexts(index, RankRange.ALL);
   }
 }

@@ -112,7 +112,7 @@ final class LongTextMemoryTest {
         Lake.create(
             new HeapStore(), new LakeConfig("test", 0, definition, 1, 1, 1, 1_000, 0, "UTC", 0));
     var factory = new MemoryKeyIndexFactory(new MemoryKeyIndexFactory.Disk(), lake);
-    BucketMerger merger = new BucketMerger(lake, 0, factory.open(0), new LongAdder());
+    BucketMerger merger = MergeModel.createMerger(lake, 0, factory.open(0), new LongAdder());
     var events =
         SnapshotEvents.partition(1, List.of(createRow(lake.schema())), lake.getBucketLayout());
     long sizeBytes = 0;

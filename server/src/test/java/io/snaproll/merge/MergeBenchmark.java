@@ -46,7 +46,7 @@ final class MergeBenchmark {
       List<BucketMerger> mergers = new ArrayList<>();
       for (int bucketId = 0; bucketId < BUCKET_COUNT; bucketId++) {
         indexes.add(factory.open(bucketId));
-        mergers.add(new BucketMerger(lake, bucketId, indexes.getLast(), new LongAdder()));
+        mergers.add(MergeModel.createMerger(lake, bucketId, indexes.getLast(), new LongAdder()));
       }
       long startCpuNanos = system.getProcessCpuTime();
       long generateNanos = 0;

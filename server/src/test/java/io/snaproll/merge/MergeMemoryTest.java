@@ -34,7 +34,7 @@ final class MergeMemoryTest {
       List<BucketMerger> mergers = new ArrayList<>();
       for (int i = 0; i < Integer.parseInt(arguments[2]); i++) {
         var factory = new MemoryKeyIndexFactory(new MemoryKeyIndexFactory.Disk(), lake);
-        mergers.add(new BucketMerger(lake, 0, factory.open(0), new LongAdder()));
+        mergers.add(MergeModel.createMerger(lake, 0, factory.open(0), new LongAdder()));
       }
       for (int id = 1; id <= SNAPSHOT_COUNT; id++) {
         var events = SnapshotEvents.partition(id, createRows(lake, id), lake.getBucketLayout());

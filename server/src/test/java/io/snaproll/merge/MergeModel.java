@@ -2,11 +2,14 @@ package io.snaproll.merge;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.snaproll.change.ChangeReader;
 import io.snaproll.change.ChangeWriter;
+import io.snaproll.lake.BackfillSteps;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
+import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.schema.Contribution;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
@@ -23,6 +26,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +64,14 @@ final class MergeModel {
 
   MergeModel(Schema schema) {
     this.schema = schema;
+  }
+
+  /** Returns the merger of a lake that has no backfill step. */
+  static BucketMerger createMerger(
+      Lake lake, int bucketId, KeyIndex index, LongAdder staleEventCount) {
+    BackfillSteps steps =
+        new BackfillSteps(lake.store(), lake.catalog(), () -> fail("no snapshot has a step"));
+    return new BucketMerger(lake, steps, bucketId, index, staleEventCount);
   }
 
   static Lake createLake(ObjectStore store) throws IOException {

@@ -6,6 +6,7 @@ import static io.snaproll.simulation.Scheduler.SECOND;
 import static io.snaproll.simulation.ScriptedCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.schema.Schema;
@@ -48,7 +49,19 @@ class BucketSplitScenarioTest {
           node, Command.ChangeSchema.create(base, SchemaDefinition.capture(base, ddl), 7));
       for (int bucketId = 2; bucketId < 9; bucketId++) {
         splitBucket(cluster, bucketId);
-        cluster.commitCommand(node, new Command.AdvanceBackfill(base.nextViewId(), bucketId - 2));
+        long position =
+            cluster
+                .simulation
+                .history
+                .getSchemas()
+                .history()
+                .backfills()
+                .get(base.nextViewId())
+                .getPosition();
+        cluster.commitCommand(
+            node,
+            new Command.TakeBackfillStep(
+                base.version() + 1, position, position + Backfill.END_POSITION / 14));
       }
       cluster.waitUntil(
           "the view is ready",

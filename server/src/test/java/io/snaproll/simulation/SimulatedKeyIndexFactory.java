@@ -3,13 +3,12 @@ package io.snaproll.simulation;
 import io.snaproll.lake.Lake;
 import io.snaproll.merge.index.DownloadSettings;
 import io.snaproll.merge.index.FileKeyIndexFactory;
+import io.snaproll.merge.index.IndexScan;
 import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.KeyIndexFactory;
 import io.snaproll.merge.index.Overlay;
-import io.snaproll.merge.index.RankRange;
 import java.io.IOException;
-import java.util.function.BiConsumer;
 
 /**
  * The production key index on a {@link Disk}. Whether a lookup missed the page cache decides which
@@ -79,8 +78,8 @@ final class SimulatedKeyIndexFactory implements KeyIndexFactory {
     }
 
     @Override
-    public void scan(RankRange range, BiConsumer<byte[], byte[]> consumer) throws IOException {
-      index.scan(range, consumer);
+    public void addToScan(IndexScan scan) throws IOException {
+      index.addToScan(scan);
     }
 
     @Override

@@ -60,6 +60,7 @@ final class SchemaEndpoints {
       int schemaVersion,
       String state,
       int backfillPercent,
+      @Nullable Long backfillRemainingMs,
       @Nullable Long firstSnapshotId,
       @Nullable String failure,
       List<ColumnBody> dimensions,
@@ -216,7 +217,7 @@ final class SchemaEndpoints {
           view.name(),
           backfill == null
               ? new ViewBody(
-                  view.name(), 0, "ready", 100, 0L, null, dimensions, describeMeasures(view))
+                  view.name(), 0, "ready", 100, null, 0L, null, dimensions, describeMeasures(view))
               : describeBackfill(backfill, dimensions, describeMeasures(view)));
     }
     return List.copyOf(viewsByName.values());
@@ -231,6 +232,7 @@ final class SchemaEndpoints {
         backfill.schemaVersion(),
         state,
         backfill.computePercent(),
+        backfill.estimateRemainingMillis(),
         backfill.isReady() ? backfill.readySnapshotId() : null,
         backfill.failure(),
         dimensions,

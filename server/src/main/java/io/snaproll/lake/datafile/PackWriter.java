@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -179,7 +180,8 @@ public final class PackWriter {
             snapshots.getLast().id(),
             snapshots.getFirst().commitTimeMillis(),
             SnapshotTimeline.encodeIntervals(snapshots),
-            files.stream().map(file -> new Slice(0, file)).toList());
+            files.stream().map(file -> new Slice(0, file)).toList(),
+            snapshots.stream().map(Snapshot::backfillStep).filter(Objects::nonNull).toList());
     return writeIndex(lake, segment, baseSnapshotId, randomId);
   }
 
@@ -188,7 +190,12 @@ public final class PackWriter {
       throws IOException {
     Segment segment =
         new Segment(
-            last.id() + 1, nextSnapshotId - 1, last.commitTimeMillis(), new byte[0], List.of());
+            last.id() + 1,
+            nextSnapshotId - 1,
+            last.commitTimeMillis(),
+            new byte[0],
+            List.of(),
+            List.of());
     return writeIndex(lake, segment, nextSnapshotId, randomId);
   }
 

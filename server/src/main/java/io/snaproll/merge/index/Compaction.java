@@ -22,8 +22,6 @@ final class Compaction {
   /** Bounds the temporary disk space, the time of a compaction and the size of an object. */
   private static final long MAX_OUTPUT_BYTES = 256L << 30;
 
-  private static final long EXHAUSTED = Long.MAX_VALUE;
-
   private Compaction() {}
 
   static Tier getTier(long sizeBytes) {
@@ -99,65 +97,11 @@ final class Compaction {
   static void mergeCursors(
       List<EntryCursor> inputs, Predicate<EntryCursor> filter, RunWriter writer)
       throws IOException {
-    EntryCursor[] cursors = inputs.toArray(EntryCursor[]::new);
-    // The rank above the cursor's index: the minimum is the newest entry of the lowest rank.
-    long[] heads = new long[cursors.length];
-    for (int i = 0; i < cursors.length; i++) {
-      advance(cursors, heads, i);
-    }
-    while (true) {
-      long first = EXHAUSTED;
-      long second = EXHAUSTED;
-      for (long head : heads) {
-        second = min(second, head ^ first ^ min(first, head));
-        first = min(first, head);
-      }
-      if (first == EXHAUSTED) {
-        return;
-      }
-      int index =
-          getRank(first) == getRank(second) ? resolveTie(cursors, heads, first) : getIndex(first);
-      if (filter.test(cursors[index])) {
-        writer.append(cursors[index]);
-      }
-      advance(cursors, heads, index);
-    }
-  }
-
-  /** Returns the newest cursor with the lowest key, after the older ones have skipped that key. */
-  private static int resolveTie(EntryCursor[] cursors, long[] heads, long first)
-      throws IOException {
-    int index = getIndex(first);
-    for (int i = index + 1; i < cursors.length; i++) {
-      if (getRank(heads[i]) == getRank(first)) {
-        int order = cursors[i].compareKey(cursors[index]);
-        if (order == 0) {
-          advance(cursors, heads, i);
-        } else if (order < 0) {
-          index = i;
-        }
+    CursorMerge merge = new CursorMerge(inputs);
+    for (EntryCursor entry; (entry = merge.nextEntry()) != null; ) {
+      if (filter.test(entry)) {
+        writer.append(entry);
       }
     }
-    return index;
-  }
-
-  private static void advance(EntryCursor[] cursors, long[] heads, int index) throws IOException {
-    EntryCursor cursor = cursors[index];
-    heads[index] =
-        cursor.advance() ? (EntryCursor.getRank(cursor.hash) << Short.SIZE) | index : EXHAUSTED;
-  }
-
-  /** For values that are not negative. The order is random, so a branch would be mispredicted. */
-  private static long min(long first, long second) {
-    long difference = first - second;
-    return second + (difference & (difference >> (Long.SIZE - 1)));
-  }
-
-  private static long getRank(long head) {
-    return head >>> Short.SIZE;
-  }
-
-  private static int getIndex(long head) {
-    return (char) head;
   }
 }

@@ -18,8 +18,7 @@ abstract class EntryCursor extends EntryView {
   /** Moves to the next entry, or returns false at the end. */
   abstract boolean advance() throws IOException;
 
-  final void moveAndHash(byte[] newArray, int newOffset) {
-    moveTo(newArray, newOffset);
-    hash = KeyBatch.computeHash(newArray, keyOffset, keyEnd - keyOffset);
+  final void hashKey() {
+    hash = KeyBatch.computeHash(array, keyOffset, keyEnd - keyOffset);
   }
 }

@@ -24,6 +24,10 @@ class EntryView {
     valueOffset = skipField();
   }
 
+  final long getKeyTag() {
+    return IndexScan.computeKeyTag(array[keyOffset]);
+  }
+
   final byte[] copyKey() {
     return Arrays.copyOfRange(array, keyOffset, keyEnd);
   }

@@ -7,8 +7,10 @@ import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.CorruptDataException;
+import io.snaproll.lake.Backfill;
 import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Lake;
+import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.merge.index.IndexCheckpoints.FileDigest;
 import io.snaproll.merge.index.IndexCheckpoints.Manifest;
 import io.snaproll.merge.index.IndexCheckpoints.StoredFile;
@@ -25,7 +27,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -112,12 +113,8 @@ final class FileKeyIndex implements KeyIndex {
   }
 
   @Override
-  public void scan(RankRange range, BiConsumer<byte[], byte[]> consumer) throws IOException {
-    try (RunSet.Lease lease = runSet.leaseAll()) {
-      for (Run run : lease.runs.reversed()) {
-        new RunScan(run, () -> cancelled).scanRange(range, consumer);
-      }
-    }
+  public void addToScan(IndexScan scan) {
+    scan.addRuns(runSet.leaseAll(), () -> cancelled);
   }
 
   @Override
@@ -295,10 +292,24 @@ final class FileKeyIndex implements KeyIndex {
             } else {
               writer.setErasure(erasure.number(), erasure.factory().createRewriter());
             }
-            Compaction.merge(inputs, filter, writer, () -> cancelled);
+            Compaction.merge(
+                inputs, filter.and(selectUnfinishedBackfills(range)), writer, () -> cancelled);
             writer.finish();
           }
         });
+  }
+
+  /** No later snapshot reads the entries of a view that has all its steps or is dropped. */
+  private Predicate<EntryCursor> selectUnfinishedBackfills(Range range) {
+    SchemaCatalog.Versions versions = lake.catalog().getVersions();
+    long snapshotId = range.lastSnapshotId();
+    return entry -> {
+      int viewId = BackfillKeys.findViewId(entry);
+      Backfill backfill = viewId < 0 ? null : versions.history().backfills().get(viewId);
+      return backfill == null
+          || (!backfill.hasAllSteps(snapshotId)
+              && versions.findSchema(snapshotId).findView(viewId).isPresent());
+    };
   }
 
   /** A key that starts with a zero byte is not that of a row, and belongs to every bucket. */

@@ -1,7 +1,6 @@
 package io.snaproll.merge.index;
 
 import java.io.IOException;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,11 +59,8 @@ public interface KeyIndex {
     return values[0];
   }
 
-  /**
-   * Passes the key and the value of each entry in {@code range} to {@code consumer}. A key may come
-   * again, with an older value. This is a read.
-   */
-  void scan(RankRange range, BiConsumer<byte[], byte[]> consumer) throws IOException;
+  /** Adds the current entries to {@code scan}. Until it is closed, this is a read. */
+  void addToScan(IndexScan scan) throws IOException;
 
   /** Atomically adds {@code overlay}: the rows that changed from the last write to a later id. */
   void write(long snapshotId, Overlay overlay) throws IOException;

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +38,8 @@ public final class Overlay {
   private final SpilledRuns spilledRuns = new SpilledRuns();
   private long spilledRunBytes;
 
+  private @Nullable Overlay companion;
+
   private final EntryView entry = new EntryView();
 
   /**
@@ -62,7 +63,19 @@ public final class Overlay {
     entries.writeByte(0);
     Arrays.fill(slots, 0);
     entryCount = 0;
+    companion = null;
     return this;
+  }
+
+  /**
+   * Returns an overlay for keys that this one never has, which is found, counted and written as a
+   * part of this one. It can {@link #moveToRun} while offsets of this one are in use.
+   */
+  public Overlay getCompanion() {
+    if (companion == null) {
+      companion = new Overlay();
+    }
+    return companion;
   }
 
   /** Moves the entries from the heap to a file in {@code directory}. Their offsets stay valid. */
@@ -80,7 +93,7 @@ public final class Overlay {
    * limit. Only {@link #getAll} and the index's write find them afterwards.
    */
   public void moveToRun(Path directory) throws IOException {
-    spilledRuns.addEntries(openCursor(), entryCount, getEndOffset() - 1L, directory);
+    spilledRuns.addEntries(openCursor(RankRange.ALL), entryCount, getEndOffset() - 1L, directory);
     spilledRunBytes = spilledRuns.getEntryBytes();
     entries = new ByteWriter();
     entries.writeByte(0);
@@ -91,6 +104,9 @@ public final class Overlay {
   /** Deletes the overlay's files, if it has any. No entry may be read afterwards. */
   public void deleteSpillFile() {
     spilledRuns.close();
+    if (companion != null) {
+      companion.deleteSpillFile();
+    }
     if (spillFile != null) {
       spillFile.close();
     }
@@ -101,8 +117,9 @@ public final class Overlay {
     return getEntryBytes() + (long) entryCount * SLOT_BYTES_PER_ENTRY;
   }
 
+  /** Omits the companion. */
   public long estimateHeapBytes() {
-    return estimateSizeBytes() - spilledBytes - spilledRunBytes;
+    return entries.size() + (long) entryCount * SLOT_BYTES_PER_ENTRY;
   }
 
   /** Returns the offset of a key's entry, or 0 if it has none. A later entry has a higher one. */
@@ -137,15 +154,8 @@ public final class Overlay {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  /** Like {@link KeyIndex#scan}. */
-  public void scan(RankRange range, BiConsumer<byte[], byte[]> consumer) {
-    for (long slot : slots) {
-      if (slot != 0 && range.containsRank(getRank(slot))) {
-        moveView(entry, (int) slot);
-        consumer.accept(entry.copyKey(), entry.copyValue());
-      }
+    if (companion != null) {
+      companion.getAll(keys, firstKeyIndex, values);
     }
   }
 
@@ -166,36 +176,50 @@ public final class Overlay {
   }
 
   long getEntryBytes() {
-    return getEndOffset() - 1L + spilledRunBytes;
+    return getEndOffset()
+        - 1L
+        + spilledRunBytes
+        + (companion == null ? 0 : companion.getEntryBytes());
   }
 
   /** Returns an upper bound that includes the entries of {@link #moveToRun}. */
   long estimateTotalEntryCount() {
-    return entryCount + spilledRuns.countEntries();
+    return entryCount
+        + spilledRuns.countEntries()
+        + (companion == null ? 0 : companion.estimateTotalEntryCount());
   }
 
   /** Appends each key with its newest value. */
   void writeEntries(RunWriter writer) throws IOException {
-    List<EntryCursor> cursors = new ArrayList<>(List.of(openCursor()));
-    cursors.addAll(spilledRuns.openCursors());
-    Compaction.mergeCursors(cursors, _ -> true, writer);
+    Compaction.mergeCursors(openCursors(), _ -> true, writer);
   }
 
-  EntryCursor openCursor() {
-    long[] sorted = sortSlots();
+  /** Returns cursors of all entries, newest first. */
+  List<EntryCursor> openCursors() {
+    List<EntryCursor> cursors = new ArrayList<>(List.of(openCursor(RankRange.ALL)));
+    cursors.addAll(spilledRuns.openCursors());
+    if (companion != null) {
+      cursors.addAll(companion.openCursors());
+    }
+    return cursors;
+  }
+
+  /** Omits the companion, the entries of {@link #moveToRun}, and those that are put later. */
+  EntryCursor openCursor(RankRange range) {
+    long[] sorted = sortSlots(range);
     return new EntryCursor() {
       private int nextIndex;
 
       @Override
       boolean advance() {
-        if (nextIndex == entryCount) {
+        if (nextIndex == sorted.length) {
           return false;
         }
         if (nextIndex % PREFETCH_ENTRY_COUNT == 0 && spilledBytes == 0) {
           prefetchEntries(sorted, nextIndex);
         }
         moveView(this, (int) sorted[nextIndex++]);
-        hash = KeyBatch.computeHash(array, keyOffset, keyEnd - keyOffset);
+        hashKey();
         return true;
       }
     };
@@ -234,7 +258,7 @@ public final class Overlay {
     byte[] array = entries.array();
     int meanLength = entries.size() / entryCount;
     long bits = 0;
-    for (int i = firstIndex; i < Math.min(entryCount, firstIndex + PREFETCH_ENTRY_COUNT); i++) {
+    for (int i = firstIndex; i < Math.min(sorted.length, firstIndex + PREFETCH_ENTRY_COUNT); i++) {
       int offset = (int) sorted[i];
       bits |= array[offset] | array[offset + Math.min(meanLength, array.length - 1 - offset)];
     }
@@ -242,12 +266,12 @@ public final class Overlay {
   }
 
   /** An insertion sort, which moves a slot no further than its probe did. */
-  private long[] sortSlots() {
+  private long[] sortSlots(RankRange range) {
     long[] sorted = new long[entryCount + 1];
     int count = 0;
     for (long slot : slots) {
       sorted[count] = slot;
-      count += slot == 0 ? 0 : 1;
+      count += slot != 0 && range.containsRank(getRank(slot)) ? 1 : 0;
     }
     for (int i = 1; i < count; i++) {
       long slot = sorted[i];
@@ -257,7 +281,7 @@ public final class Overlay {
       }
       sorted[index] = slot;
     }
-    return sorted;
+    return Arrays.copyOf(sorted, count);
   }
 
   private boolean precedes(long slot, long otherSlot) {

@@ -2,14 +2,11 @@ package io.snaproll.merge.index;
 
 /** The keys whose rank is from {@code start} to before {@code end}; they are adjacent in a run. */
 public record RankRange(long start, long end) {
-  /**
-   * Returns the parts from {@code startIndex} to before {@code endIndex} of {@code partCount} equal
-   * ones.
-   */
-  public static RankRange ofParts(int startIndex, int endIndex, int partCount) {
-    return new RankRange(
-        ((long) startIndex << Integer.SIZE) / partCount,
-        ((long) endIndex << Integer.SIZE) / partCount);
+  public static final RankRange ALL = new RankRange(0, 1L << Integer.SIZE);
+
+  /** Returns the ranks from {@code start} to before {@code end}, which may be any numbers. */
+  public static RankRange clamp(long start, long end) {
+    return new RankRange(Math.clamp(start, 0, ALL.end), Math.clamp(end, 0, ALL.end));
   }
 
   public static long getRank(long keyHash) {
@@ -20,7 +17,11 @@ public record RankRange(long start, long end) {
     return containsRank(getRank(keyHash));
   }
 
-  boolean containsRank(long rank) {
+  public boolean isEmpty() {
+    return start >= end;
+  }
+
+  public boolean containsRank(long rank) {
     return start <= rank && rank < end;
   }
 }

@@ -70,7 +70,8 @@ final class RunLayout {
 
   /**
    * {@code checksum} is derived from those of all blocks, and identifies the content. {@code
-   * erasureCount} matters only in the first run, and is absent in release 1.
+   * erasureCount} matters only in the first run, and is absent in release 1. {@code keyTags} are
+   * those of its entries (see {@link IndexScan}), and are absent up to release 3.
    */
   record Footer(
       Identity identity,
@@ -78,8 +79,10 @@ final class RunLayout {
       long entryCount,
       long entryBytes,
       int checksum,
-      Integer erasureCount) {
+      Integer erasureCount,
+      Long keyTags) {
     Footer {
+      keyTags = Objects.requireNonNullElse(keyTags, IndexScan.ALL_KEY_TAGS);
       erasureCount = Objects.requireNonNullElse(erasureCount, 0);
     }
   }

@@ -8,15 +8,17 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a run from start to end in constant memory. One thread owns a scan. */
+/** Reads a run, or a part of it, in order and in constant memory. One thread owns a scan. */
 final class RunScan extends EntryCursor {
   private static final int READAHEAD_BYTES = 1 << 20;
 
   private final Run run;
+  private final RankRange range;
+  private final long keyTags;
+  private final int endBlockIndex;
   private final BooleanSupplier isCancelled;
 
   /** From the slots that start at {@link #firstSlotIndex}. */
@@ -35,28 +37,34 @@ final class RunScan extends EntryCursor {
   private @Nullable RunDownload bufferSource;
 
   RunScan(Run run, BooleanSupplier isCancelled) {
+    this(run, RankRange.ALL, IndexScan.ALL_KEY_TAGS, isCancelled);
+  }
+
+  /** Visits the entries of {@code range}, which is not empty, that have one of {@code keyTags}. */
+  RunScan(Run run, RankRange range, long keyTags, BooleanSupplier isCancelled) {
     this.run = run;
+    this.range = range;
+    this.keyTags = keyTags;
     this.isCancelled = isCancelled;
+    nextBlockIndex = RunLayout.computeBlockIndex(range.start(), run.footer().blockCount());
+    endBlockIndex = RunLayout.computeBlockIndex(range.end() - 1, run.footer().blockCount()) + 1;
   }
 
   @Override
   boolean advance() throws IOException {
-    while (end == entriesEnd) {
-      if (nextBlockIndex == run.footer().blockCount()) {
-        return false;
+    while (true) {
+      while (end == entriesEnd) {
+        if (nextBlockIndex == endBlockIndex) {
+          return false;
+        }
+        loadNextBlock();
       }
-      loadNextBlock();
-    }
-    moveAndHash(buffer, end);
-    return true;
-  }
-
-  /** Passes on the entries in {@code range}. The scan must be new. */
-  void scanRange(RankRange range, BiConsumer<byte[], byte[]> consumer) throws IOException {
-    nextBlockIndex = RunLayout.computeBlockIndex(range.start(), run.footer().blockCount());
-    while (advance() && getRank(hash) < range.end()) {
-      if (range.containsHash(hash)) {
-        consumer.accept(copyKey(), copyValue());
+      moveTo(buffer, end);
+      if ((getKeyTag() & keyTags) != 0) {
+        hashKey();
+        if (range.containsHash(hash)) {
+          return true;
+        }
       }
     }
   }

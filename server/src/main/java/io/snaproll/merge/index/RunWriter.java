@@ -40,6 +40,7 @@ final class RunWriter implements AutoCloseable {
   private int blockStart;
   private long entryCount;
   private long entryBytes;
+  private long keyTags;
   private int checksum;
   private int erasureCount;
   private KeyIndex.@Nullable Rewriter rewriter;
@@ -80,6 +81,7 @@ final class RunWriter implements AutoCloseable {
     }
     Slots.addKey(slotSegment, slots.position(), hash);
     entryCount++;
+    keyTags |= cursor.getKeyTag();
   }
 
   /** Completes the file and makes its content durable. */
@@ -90,7 +92,8 @@ final class RunWriter implements AutoCloseable {
     byte[] footer =
         Json.encode(
             RunLayout.FORMAT,
-            new Footer(identity, blockCount, entryCount, entryBytes, checksum, erasureCount));
+            new Footer(
+                identity, blockCount, entryCount, entryBytes, checksum, erasureCount, keyTags));
     blocks.writeRaw(footer, 0, footer.length);
     writeInt(footer.length);
     flushSlots();

@@ -1,41 +1,69 @@
 package io.snaproll.query.coordinate;
 
+import static java.util.Objects.requireNonNull;
+
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.Member;
 import io.snaproll.rollup.replica.DiskReserve;
 import io.snaproll.runtime.Trigger;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.stream.LongStream;
 
 /**
- * On the leader, proposes the steps of the oldest active {@link Backfill}. A step follows only when
- * the previous one is visible, so the other views wait for few rows. The progress is in the log, so
- * any leader continues it. State belongs to its executor.
+ * On the leader, proposes the steps of the active {@link Backfill}s, those of different schema
+ * changes in turn. Few steps are invisible at a time, and a {@link BackfillPacer} keeps them short,
+ * so the other views stay fresh. The progress is in the log, so any leader continues it. State
+ * belongs to its executor.
  */
 public final class BackfillDriver {
-  private static final long TICK_MILLIS = 20;
+  private static final long TICK_MILLIS = 10;
 
   /** Lets the requests that were validated before the view was created commit without a retry. */
-  private static final long FIRST_STEP_DELAY_MILLIS = 1_000;
+  private static final long LAST_STEP_DELAY_MILLIS = 1_000;
 
-  /** A peer reports its progress only with its heartbeat, which is rarer than steps are. */
-  private static final int MAX_REPLICA_LAG_STEP_COUNT = 3;
+  /** The buckets merge one step while the other is being committed, applied or reported. */
+  private static final int MAX_INVISIBLE_STEP_COUNT = 2;
 
-  /** A replica that takes longer for a step is recovering, and sets no pace. */
+  /** A peer reports its progress only with its heartbeat, so a replica may be further behind. */
+  private static final int MAX_REPLICA_LAG_STEP_COUNT = 4;
+
+  /** A replica that is still behind after this time is recovering, and gains on the slow steps. */
   private static final long MAX_REPLICA_DELAY_MILLIS = 1_000;
 
-  /**
-   * After the last step a proposal only makes a snapshot, at which the buckets repeat their
-   * reports.
-   */
+  /** After the last step, the buckets repeat their reports at each snapshot. */
   private static final long REPORT_INTERVAL_MILLIS = 500;
+
+  /** What this node knows of the backfill of one schema change. */
+  private static final class Build {
+    final BackfillPacer pacer;
+    final long startMillis;
+    long lastStepSnapshotId;
+
+    Build(int maxStepCount, long startMillis) {
+      pacer = new BackfillPacer(maxStepCount);
+      this.startMillis = startMillis;
+    }
+  }
+
+  private record CommittedStep(
+      Build build, Command.TakeBackfillStep command, long snapshotId, long commitMillis) {}
 
   private final Cluster cluster;
   private final Executor executor;
   private final Trigger trigger;
-  private int viewId = -1;
-  private long lastActionMillis;
+  private final Map<Integer, Build> buildsBySchemaVersion = new HashMap<>();
+  private final Deque<CommittedStep> invisibleSteps = new ArrayDeque<>();
+  private final Deque<Long> recentStepSnapshotIds = new ArrayDeque<>();
+  private long lastProposalMillis;
   private boolean proposing;
   private boolean ticking;
 
@@ -65,49 +93,125 @@ public final class BackfillDriver {
   private void tick() {
     List<Backfill> backfills = listActiveBackfills();
     ticking = !backfills.isEmpty();
-    if (ticking) {
-      advance(backfills.getFirst());
-      cluster.environment().schedule(TICK_MILLIS, executor, this::tick);
+    if (!ticking) {
+      buildsBySchemaVersion.clear();
+      invisibleSteps.clear();
+      recentStepSnapshotIds.clear();
+      return;
+    }
+    for (Backfill backfill : backfills) {
+      buildsBySchemaVersion.computeIfAbsent(
+          backfill.schemaVersion(), _ -> new Build(backfill.stepCount(), getNowMillis()));
+    }
+    measureVisibleSteps();
+    if (cluster.isLeader() && !proposing) {
+      advance(backfills);
+    }
+    cluster.environment().schedule(TICK_MILLIS, executor, this::tick);
+  }
+
+  private void measureVisibleSteps() {
+    long visibleId = invisibleSteps.isEmpty() ? 0 : ServeService.getVisibleSnapshotId(cluster);
+    while (!invisibleSteps.isEmpty() && invisibleSteps.getFirst().snapshotId() <= visibleId) {
+      CommittedStep step = invisibleSteps.removeFirst();
+      step.build()
+          .pacer
+          .recordStep(
+              step.command().startPosition(),
+              step.command().endPosition(),
+              getNowMillis() - step.commitMillis());
     }
   }
 
-  private void advance(Backfill backfill) {
-    long nowMillis = cluster.environment().monotonicMillis();
-    if (backfill.viewId() != viewId) {
-      viewId = backfill.viewId();
-      lastActionMillis = nowMillis;
-    }
-    if (cluster.isLeader() && !proposing && isDue(backfill, nowMillis - lastActionMillis)) {
-      proposing = true;
-      lastActionMillis = nowMillis;
-      cluster
-          .proposer()
-          .propose(chooseCommand(backfill), _ -> executor.execute(() -> proposing = false));
+  private void advance(List<Backfill> backfills) {
+    List<Backfill> unfinished = new ArrayList<>(backfills);
+    unfinished.removeIf(backfill -> backfill.hasAllSteps(Long.MAX_VALUE));
+    String shortage =
+        unfinished.isEmpty()
+            ? null
+            : DiskReserve.findShortage(cluster.state().getMembership(), cluster.peers());
+    if (shortage != null) {
+      // A view that does not fit fails, so that events can be accepted again.
+      propose(new Command.ReportBackfill(unfinished.getLast().viewId(), 0, shortage), () -> {});
+    } else if (!tryProposeStep(unfinished)
+        && unfinished.size() < backfills.size()
+        && getNowMillis() - lastProposalMillis >= REPORT_INTERVAL_MILLIS) {
+      propose(new Command.Barrier(), () -> {});
     }
   }
 
-  /** A view that does not fit fails, so that events can be accepted again. */
-  private Command chooseCommand(Backfill backfill) {
-    String shortage = DiskReserve.findShortage(cluster.state().getMembership(), cluster.peers());
-    return shortage == null
-        ? new Command.AdvanceBackfill(viewId, backfill.stepSnapshotIds().size())
-        : new Command.ReportBackfill(viewId, 0, shortage);
+  private boolean tryProposeStep(List<Backfill> unfinished) {
+    if (invisibleSteps.size() >= MAX_INVISIBLE_STEP_COUNT || mustAwaitReplicas()) {
+      return false;
+    }
+    unfinished.sort(Comparator.comparingLong(backfill -> getBuild(backfill).lastStepSnapshotId));
+    for (Backfill backfill : unfinished) {
+      Build build = getBuild(backfill);
+      long endPosition = build.pacer.chooseEndPosition(backfill.getPosition());
+      if (endPosition < Backfill.END_POSITION
+          || getNowMillis() - build.startMillis >= LAST_STEP_DELAY_MILLIS) {
+        var command =
+            new Command.TakeBackfillStep(
+                backfill.schemaVersion(), backfill.getPosition(), endPosition);
+        propose(command, () -> recordStep(build, command, backfill.viewId()));
+        return true;
+      }
+    }
+    return false;
   }
 
-  private boolean isDue(Backfill backfill, long elapsedMillis) {
-    if (backfill.hasAllSteps()) {
-      return elapsedMillis >= REPORT_INTERVAL_MILLIS;
+  /** The log shows whether the step was taken, whatever the proposal's outcome. */
+  private void recordStep(Build build, Command.TakeBackfillStep command, int viewId) {
+    Backfill backfill = cluster.lake().catalog().getVersions().history().backfills().get(viewId);
+    Backfill.Progress progress = backfill == null ? null : backfill.progress();
+    if (progress != null && progress.position() == command.endPosition()) {
+      build.lastStepSnapshotId = progress.lastSnapshotId();
+      invisibleSteps.add(
+          new CommittedStep(build, command, progress.lastSnapshotId(), getNowMillis()));
+      recentStepSnapshotIds.add(progress.lastSnapshotId());
+      if (recentStepSnapshotIds.size() > MAX_REPLICA_LAG_STEP_COUNT) {
+        recentStepSnapshotIds.removeFirst();
+      }
     }
-    if (backfill.stepSnapshotIds().isEmpty()) {
-      return elapsedMillis >= FIRST_STEP_DELAY_MILLIS;
-    }
-    List<Long> stepIds = backfill.stepSnapshotIds();
-    long earlierStepId = stepIds.get(Math.max(0, stepIds.size() - MAX_REPLICA_LAG_STEP_COUNT));
-    return ServeService.getVisibleSnapshotId(cluster) >= stepIds.getLast()
-        && (elapsedMillis >= MAX_REPLICA_DELAY_MILLIS
-            || cluster.state().getMembership().members().stream()
-                .mapToLong(member -> cluster.peers().getServeProgress(member).snapshotId())
-                .allMatch(snapshotId -> snapshotId < 0 || snapshotId >= earlierStepId));
+  }
+
+  private boolean mustAwaitReplicas() {
+    return recentStepSnapshotIds.size() == MAX_REPLICA_LAG_STEP_COUNT
+        && getNowMillis() - lastProposalMillis < MAX_REPLICA_DELAY_MILLIS
+        && cluster.state().getMembership().members().stream()
+            .flatMapToLong(this::streamReplicaSnapshotIds)
+            .anyMatch(id -> id >= 0 && id < recentStepSnapshotIds.getFirst());
+  }
+
+  private LongStream streamReplicaSnapshotIds(Member member) {
+    var merge = cluster.peers().getMergeProgress(member);
+    return LongStream.concat(
+        LongStream.of(cluster.peers().getServeProgress(member).snapshotId()),
+        LongStream.concat(
+            LongStream.of(merge.snapshotIds()), LongStream.of(merge.operatorSnapshotIds())));
+  }
+
+  private void propose(Command command, Runnable onOutcome) {
+    proposing = true;
+    lastProposalMillis = getNowMillis();
+    cluster
+        .proposer()
+        .propose(
+            command,
+            _ ->
+                executor.execute(
+                    () -> {
+                      proposing = false;
+                      onOutcome.run();
+                    }));
+  }
+
+  private Build getBuild(Backfill backfill) {
+    return requireNonNull(buildsBySchemaVersion.get(backfill.schemaVersion()));
+  }
+
+  private long getNowMillis() {
+    return cluster.environment().monotonicMillis();
   }
 
   private List<Backfill> listActiveBackfills() {

@@ -103,12 +103,22 @@ final class SchemaCommand extends BaseCommand {
     getOut().println(describeView(view));
   }
 
+  private static String describeRemainingTime(ViewState view) {
+    Long millis = view.backfillRemainingMs();
+    if (millis == null) {
+      return "";
+    }
+    long seconds = Math.ceilDiv(millis, 1_000);
+    return ", about %d:%02d:%02d left".formatted(seconds / 3_600, seconds / 60 % 60, seconds % 60);
+  }
+
   private static String describeView(ViewState view) {
     if (view.failure() != null) {
       return "view %s failed and was dropped: %s".formatted(view.name(), view.failure());
     }
     return view.firstSnapshotId() == null
-        ? "view %s is being backfilled: %d%%".formatted(view.name(), view.backfillPercent())
+        ? "view %s is being backfilled: %d%%%s"
+            .formatted(view.name(), view.backfillPercent(), describeRemainingTime(view))
         : "view %s is ready from snapshot %d".formatted(view.name(), view.firstSnapshotId());
   }
 }

@@ -91,6 +91,7 @@ public final class NodeClient {
         int schemaVersion,
         String state,
         int backfillPercent,
+        @Nullable Long backfillRemainingMs,
         @Nullable Long firstSnapshotId,
         @Nullable String failure) {}
 

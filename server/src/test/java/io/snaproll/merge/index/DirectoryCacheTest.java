@@ -50,7 +50,7 @@ final class DirectoryCacheTest {
     Identity identity = new Identity("lake", 0, new Range(0, keyCount));
     Path file = directory.resolve(identity.range().formatFileName());
     try (RunWriter writer = new RunWriter(file, identity, keyCount, overlay.getEntryBytes())) {
-      for (EntryCursor cursor = overlay.openCursor(); cursor.advance(); ) {
+      for (EntryCursor cursor = overlay.openCursor(RankRange.ALL); cursor.advance(); ) {
         writer.append(cursor);
       }
       writer.finish();

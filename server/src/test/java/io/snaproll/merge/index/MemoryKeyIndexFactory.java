@@ -16,7 +16,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Key indexes on the heap, with real checkpoints in the lake. Deterministic and thread-safe. */
@@ -134,22 +133,22 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
     }
 
     @Override
-    public void scan(RankRange range, BiConsumer<byte[], byte[]> consumer) throws IOException {
-      readState()
-          .rows()
-          .forEach(
-              (key, value) -> {
-                if (range.containsHash(KeyBatch.computeHash(key, 0, key.length))) {
-                  consumer.accept(key, value);
-                }
-              });
+    public void addToScan(IndexScan scan) throws IOException {
+      Overlay copy = new Overlay();
+      for (Map.Entry<byte[], byte[]> row : readState().rows().entrySet()) {
+        ByteWriter value = new ByteWriter();
+        value.writeRaw(row.getValue(), 0, row.getValue().length);
+        copy.put(KeyBatch.of(row.getKey()), 0, value);
+      }
+      scan.addOverlay(copy);
     }
 
     /** Like a file's new name, a write is durable only once a later call has synced it. */
     @Override
     public void write(long snapshotId, Overlay overlay) throws IOException {
       NavigableMap<byte[], byte[]> rows = new TreeMap<>(readState().rows());
-      for (EntryCursor cursor = overlay.openCursor(); cursor.advance(); ) {
+      CursorMerge merge = new CursorMerge(overlay.openCursors());
+      for (EntryCursor cursor; (cursor = merge.nextEntry()) != null; ) {
         rows.put(cursor.copyKey(), cursor.copyValue());
       }
       volume.current = new State(snapshotId, rows);

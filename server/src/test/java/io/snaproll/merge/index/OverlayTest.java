@@ -40,7 +40,7 @@ final class OverlayTest {
         }
         List<byte[]> keys = new ArrayList<>();
         List<byte[]> values = new ArrayList<>();
-        for (EntryCursor cursor = overlay.openCursor(); cursor.advance(); ) {
+        for (EntryCursor cursor = overlay.openCursor(RankRange.ALL); cursor.advance(); ) {
           keys.add(Arrays.copyOfRange(cursor.array, cursor.keyOffset, cursor.keyEnd));
           values.add(cursor.copyValue());
         }
@@ -62,7 +62,7 @@ final class OverlayTest {
       put(overlay, key, key);
     }
     List<byte[]> keys = new ArrayList<>();
-    for (EntryCursor cursor = overlay.openCursor(); cursor.advance(); ) {
+    for (EntryCursor cursor = overlay.openCursor(RankRange.ALL); cursor.advance(); ) {
       keys.add(cursor.copyValue());
     }
     assertThat(keys).hasSize(keyCount).isSortedAccordingTo(INDEX_ORDER);

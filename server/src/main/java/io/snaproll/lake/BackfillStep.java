@@ -1,0 +1,12 @@
+package io.snaproll.lake;
+
+import java.util.List;
+
+/**
+ * What the buckets do for a {@link Backfill} after the events of one snapshot. It belongs to that
+ * snapshot as its events do: the state has it until it is packed, and then the pack's index.
+ *
+ * @param viewIds views of one schema change, all at {@code startPosition}
+ */
+public record BackfillStep(
+    long snapshotId, List<Integer> viewIds, long startPosition, long endPosition) {}

@@ -1,0 +1,45 @@
+package io.snaproll.query.coordinate;
+
+import io.snaproll.lake.Backfill;
+
+/**
+ * Chooses the length of one backfill's steps, so that each is visible after about {@link
+ * #TARGET_LATENCY_MILLIS}. The cost of a position is unknown: it depends on the tables, the views,
+ * the machines and their other load. So each phase starts with its shortest step, and the length at
+ * most doubles after each measurement. One thread owns it.
+ */
+final class BackfillPacer {
+  /** The other views wait this long behind the steps. */
+  static final long TARGET_LATENCY_MILLIS = 500;
+
+  private static final int MAX_GROWTH = 2;
+
+  private final long minLength;
+  private long length;
+  private long phaseIndex;
+
+  BackfillPacer(int maxStepCount) {
+    minLength = Math.ceilDiv(Backfill.PHASE_LENGTH, maxStepCount);
+    length = minLength;
+  }
+
+  /** A backfill whose shortest step is a whole phase takes both in one. */
+  long chooseEndPosition(long startPosition) {
+    if (minLength == Backfill.PHASE_LENGTH) {
+      return Backfill.END_POSITION;
+    }
+    if (startPosition / Backfill.PHASE_LENGTH != phaseIndex) {
+      phaseIndex = startPosition / Backfill.PHASE_LENGTH;
+      length = minLength;
+    }
+    return Math.min(startPosition + length, (phaseIndex + 1) * Backfill.PHASE_LENGTH);
+  }
+
+  void recordStep(long startPosition, long endPosition, long latencyMillis) {
+    if (startPosition / Backfill.PHASE_LENGTH == phaseIndex) {
+      long fittingLength =
+          (endPosition - startPosition) * TARGET_LATENCY_MILLIS / Math.max(1, latencyMillis);
+      length = Math.clamp(fittingLength, minLength, MAX_GROWTH * length);
+    }
+  }
+}
