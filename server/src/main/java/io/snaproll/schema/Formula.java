@@ -29,7 +29,12 @@ public sealed interface Formula {
   }
 
   /** A column of the view's table. */
-  record ColumnValue(ColumnType type, String name) implements Formula {}
+  record ColumnValue(ColumnType type, String name) implements Formula {
+    /** Returns the column's index in the input of a {@link Relation}. */
+    public int parseIndex() {
+      return Integer.parseInt(name.substring(1));
+    }
+  }
 
   /**
    * {@code value} is a String, a Long as {@link ColumnType.Kind} describes, or null for any type.

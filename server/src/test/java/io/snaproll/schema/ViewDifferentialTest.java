@@ -161,7 +161,7 @@ class ViewDifferentialTest {
     try (ResultSet types = duckDb.executeQuery("DESCRIBE " + ViewSql.formatSelect(view))) {
       for (Column dimension : view.dimensions()) {
         types.next();
-        if (view.formula().isPortable()) {
+        if (view.declaration().isPortable()) {
           assertThat(dimension.type().toString())
               .as("seed %d: type of %s in %s", SEED, dimension.name(), view.selectSql())
               .isEqualTo(types.getString(2).replace(" WITH TIME ZONE", "TZ"));

@@ -30,7 +30,7 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.types.StructField;
 
 /**
- * Copies the result of a {@link ViewQuery} to the table {@code _groups} of the driver's DuckDB,
+ * Copies the result of a {@link RelationTranslator} to the table {@code _groups} of the driver's DuckDB,
  * through a local CSV file with text in hexadecimal. The driver's heap holds a few partitions at a
  * time, and nothing is written to shared storage. The driver's main thread uses it.
  */
@@ -50,7 +50,7 @@ final class GroupImport {
     }
     for (var measure : view.measures()) {
       ColumnType type = measure.type();
-      addColumn(measure.name(), type, type.isInteger() ? "HUGEINT" : type.toString());
+      addColumn(measure.name(), type, Sql.formatWideType(type));
     }
   }
 

@@ -1,6 +1,8 @@
 package io.snaproll.spark;
 
 import com.google.common.base.Throwables;
+import io.snaproll.schema.Relation;
+import io.snaproll.spark.RelationTranslator.RowReader;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
 import io.snaproll.tool.cli.Main;
@@ -35,7 +37,7 @@ public final class SparkEngine implements RecomputeEngine {
   private final JavaSparkContext spark;
   private final Broadcast<Map<String, ZonePeriods>> zones;
   private final ProgressLog progressLog;
-  private final Map<Integer, ViewQuery.RowReader> retainedRowsByTableId = new HashMap<>();
+  private final Map<Integer, RowReader> retainedRowsByTableId = new HashMap<>();
 
   SparkEngine(Context context) throws IOException {
     this.context = context;
@@ -65,7 +67,7 @@ public final class SparkEngine implements RecomputeEngine {
   public TableEvents openTable(Table table, List<EventSource> sources) {
     var scan = new TableScan(spark, context.store().locate(""), sources, maxTaskEventCount);
     JavaRDD<long[]> superseded = SupersededEvents.findPositions(spark, table, scan);
-    ViewQuery.RowReader rows = (_, columnIndexes) -> scan.readLiveRows(superseded, columnIndexes);
+    RowReader rows = (_, columnIndexes) -> scan.readLiveRows(superseded, columnIndexes);
     return new TableEvents() {
       @Override
       public long countEvents() throws IOException {
@@ -75,7 +77,7 @@ public final class SparkEngine implements RecomputeEngine {
 
       @Override
       public void evaluateView(View view) throws IOException {
-        importGroups(view, rows);
+        importGroups(view, view.relation(), rows);
       }
 
       @Override
@@ -86,17 +88,17 @@ public final class SparkEngine implements RecomputeEngine {
   }
 
   @Override
-  public void evaluateJoin(View view) throws IOException {
+  public void evaluateRelation(View view, Relation relation) throws IOException {
     importGroups(
-        view,
+        view, relation,
         (table, columnIndexes) ->
             Objects.requireNonNull(retainedRowsByTableId.get(table.id()))
                 .readLiveRows(table, columnIndexes));
   }
 
-  private void importGroups(View view, ViewQuery.RowReader rows) throws IOException {
+  private void importGroups(View view, Relation relation, RowReader rows) throws IOException {
     spark.setCallSite(view + ": summing rows");
-    var groups = new ViewQuery(view, zones).aggregateRows(session, rows);
+    var groups = new RelationTranslator(session, rows, zones).translateRelation(relation);
     callSpark(
         () -> {
           new GroupImport(context, view).importGroups(groups);

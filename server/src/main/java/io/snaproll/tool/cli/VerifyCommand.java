@@ -8,6 +8,7 @@ import io.snaproll.tool.verify.RecomputeEngine;
 import io.snaproll.tool.verify.Verifier;
 import io.snaproll.tool.verify.Workspace;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Option;
     footer = "%nExit code 0: equal. 1: some groups differ. 2: could not compare.")
 final class VerifyCommand extends BaseCommand {
   private static final int MISMATCH_EXIT_CODE = 1;
+  private static final int INCOMPLETE_EXIT_CODE = 2;
 
   @Option(
       names = "--lake",
@@ -31,6 +33,13 @@ final class VerifyCommand extends BaseCommand {
       paramLabel = "NAME",
       description = "Instead compares every row of this source's tables with its database.")
   private @Nullable String sourceName;
+
+  @Option(
+      names = "--view",
+      paramLabel = "NAME",
+      split = ",",
+      description = "Verifies only these views, and reads only their tables. Default: all.")
+  private List<String> viewNames = List.of();
 
   @Mixin private final UrlOption urlOption = new UrlOption();
   @Mixin private final SnapshotOptions snapshotOptions = new SnapshotOptions();
@@ -53,6 +62,9 @@ final class VerifyCommand extends BaseCommand {
         throw new IllegalArgumentException(
             "--source compares the database's current state, so it excludes --snapshot and --tag");
       }
+      if (!viewNames.isEmpty()) {
+        throw new IllegalArgumentException("--source compares tables, so it excludes --view");
+      }
       return SourceCommand.verifySource(urlOption.createClient(), sourceName, getOut(), getErr())
           ? 0
           : MISMATCH_EXIT_CODE;
@@ -68,13 +80,17 @@ final class VerifyCommand extends BaseCommand {
       client = urlOption.createClient();
       report =
           new Verifier(lake, client, engineFactory, workspace, getErr())
-              .verifySnapshot(snapshotOptions.resolveSnapshotId(lake));
+              .verifySnapshot(snapshotOptions.resolveSnapshotId(lake), viewNames);
     }
-    try {
-      client.reportVerification(report.snapshotId(), report.differenceCount());
-    } catch (IOException e) {
-      getErr().println("warning: the cluster may not have stored the result: " + e.getMessage());
+    // The success of some views must not end an alert about another.
+    if (report.differenceCount() > 0 || (viewNames.isEmpty() && report.omissions().isEmpty())) {
+      try {
+        client.reportVerification(report.snapshotId(), report.differenceCount());
+      } catch (IOException e) {
+        getErr().println("warning: the cluster may not have stored the result: " + e.getMessage());
+      }
     }
+    report.omissions().forEach(getOut()::println);
     report.differences().forEach(getOut()::println);
     if (report.differenceCount() > 0) {
       getOut()
@@ -82,6 +98,13 @@ final class VerifyCommand extends BaseCommand {
               "MISMATCH: snapshot %d, %,d differing groups (%d shown)%n",
               report.snapshotId(), report.differenceCount(), report.differences().size());
       return MISMATCH_EXIT_CODE;
+    }
+    if (!report.omissions().isEmpty()) {
+      getOut()
+          .printf(
+              "INCOMPLETE: snapshot %d, %,d views not compared, %,d groups of the others equal%n",
+              report.snapshotId(), report.omissions().size(), report.groupCount());
+      return INCOMPLETE_EXIT_CODE;
     }
     getOut()
         .printf(

@@ -99,6 +99,15 @@ public final class NodeClient {
     public record Change(int version, long snapshotId, String ddl) {}
   }
 
+  /** A 409 response, with which a node refuses a read that covers an overflow or a failed join. */
+  public static final class ConflictException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public ConflictException(String message) {
+      super(message);
+    }
+  }
+
   /** A 422 response, with which a node refuses an export that does not fit its memory. */
   public static final class UnprocessableException extends IOException {
     private static final long serialVersionUID = 1;
@@ -266,7 +275,11 @@ public final class NodeClient {
         String message =
             "%s %s returned %d: %s"
                 .formatted(request.method(), request.uri(), status, describeError(response));
-        throw status == 422 ? new UnprocessableException(message) : new IOException(message);
+        throw switch (status) {
+          case 409 -> new ConflictException(message);
+          case 422 -> new UnprocessableException(message);
+          default -> new IOException(message);
+        };
       }
       Thread.sleep(RETRY_INTERVAL);
     }

@@ -8,6 +8,9 @@ import io.snaproll.schema.Column;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.Measure;
 import io.snaproll.schema.View;
+import io.snaproll.schema.Relation.Aggregate;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,24 +36,24 @@ final class AnswerComparator {
   }
 
   /**
-   * Compares the view that was evaluated last, summed to {@code dimensions}, with an answer that
-   * has those dimensions and then the measures.
+   * Compares the view that was evaluated last, combined by {@code grouping}, with an answer.
    */
-  Comparison compareAnswer(View view, List<Column> dimensions, Path csvFile, int maxListedCount)
+  Comparison compareAnswer(View view, Grouping grouping, Path csvFile, int maxListedCount)
       throws IOException {
+    List<Column> dimensions = grouping.dimensions();
     List<String> dimensionNames = dimensions.stream().map(c -> quoteName(c.name())).toList();
-    List<String> measureNames = view.measures().stream().map(m -> quoteName(m.name())).toList();
-    String expected = formatExpectedQuery(view, dimensions);
+    List<String> measureNames = grouping.measures().stream().map(m -> quoteName(m.name())).toList();
+    String expected = formatExpectedQuery(view, grouping);
     long groupCount = database.countRows(expected);
     if (!dimensions.isEmpty() && matchesAsText(expected, dimensions, csvFile)) {
       return new Comparison(groupCount, 0, List.of());
     }
-    String actual = formatActualQuery(view, dimensions, csvFile);
-    if (dimensions.isEmpty()) {
+    String actual = formatActualQuery(grouping, csvFile);
+    if (dimensions.isEmpty() && !view.dimensions().isEmpty()) {
       // The total of a view without groups is a row of zeros and NULLs.
       actual =
           "FROM (%s) WHERE EXISTS (FROM _groups) OR list_bool_or([%s])"
-              .formatted(actual, joinList(measureNames, name -> name + " <> 0"));
+              .formatted(actual, joinList(grouping.measures(), AnswerComparator::formatHasValue));
     }
     database.execute(
         """
@@ -66,6 +69,10 @@ final class AnswerComparator {
         groupCount,
         database.countRows("SELECT DISTINCT " + group + " FROM _differences"),
         describeDifferences(view, group, formatStruct(measureNames), maxListedCount));
+  }
+
+  private static String formatHasValue(Measure measure) {
+    return quoteName(measure.name()) + (measure.type().isNumeric() ? " <> 0" : " IS NOT NULL");
   }
 
   /** False proves nothing: the two programs quote some text and print some times differently. */
@@ -103,25 +110,38 @@ final class AnswerComparator {
             .formatted(quoteText(view.name()), group, measures, maxCount));
   }
 
-  private static String formatExpectedQuery(View view, List<Column> dimensions) {
-    boolean isSummed = dimensions.size() < view.dimensions().size();
+  private static String formatExpectedQuery(View view, Grouping grouping) {
+    boolean isCombined = grouping.dimensions().size() < view.dimensions().size();
     List<String> items = new ArrayList<>();
-    for (Column dimension : dimensions) {
+    for (Column dimension : grouping.dimensions()) {
       items.add(
-          dimension.type().isVarchar() ? escapeFormula(dimension) : quoteName(dimension.name()));
+          dimension.type().isVarchar() ? escapeFormula(dimension.name()) : quoteName(dimension.name()));
     }
-    for (Measure measure : view.measures()) {
-      items.add((isSummed ? "sum(%1$s) AS %1$s" : "%s").formatted(quoteName(measure.name())));
+    DeclaredShape shape = new DeclaredShape(view);
+    for (Measure measure : grouping.measures()) {
+      String function = isCombined ? nameCombiningFunction(shape.findFunction(measure)) : "";
+      items.add(
+          (measure.type().isVarchar() ? escapeFormula(measure.name()) : function + "(%1$s) AS %1$s".formatted(quoteName(measure.name()))));
     }
     return "SELECT %s FROM _groups%s"
-        .formatted(String.join(", ", items), isSummed ? " GROUP BY ALL HAVING count(*) > 0" : "");
+        .formatted(String.join(", ", items), isCombined ? " GROUP BY ALL HAVING count(*) > 0" : "");
   }
 
-  private static String formatActualQuery(View view, List<Column> dimensions, Path csvFile) {
+  /** With an aggregate that does not combine, a {@link Grouping} has one row for each result. */
+  private static String nameCombiningFunction(Aggregate.@Nullable Function function) {
+    return switch (requireNonNull(function)) {
+      case COUNT, SUM -> "sum";
+      case MIN -> "min";
+      case MAX -> "max";
+      case AVG, COUNT_DISTINCT -> "first";
+    };
+  }
+
+  private static String formatActualQuery(Grouping grouping, Path csvFile) {
     List<Column> columns =
         Stream.concat(
-                dimensions.stream(),
-                view.measures().stream().map(m -> new Column(m.name(), m.type(), true)))
+                grouping.dimensions().stream(),
+                grouping.measures().stream().map(m -> new Column(m.name(), m.type(), true)))
             .toList();
     return """
     SELECT %s FROM read_csv(%s, columns = {%s}, header = true, auto_detect = false, delim = ',',
@@ -144,7 +164,7 @@ final class AnswerComparator {
       if(CAST(CAST(%1$s AS %2$s) AS VARCHAR) <> %1$s,
         error('the answer has the malformed number ' || %1$s), CAST(%1$s AS %2$s)) AS %1$s\
       """
-          .formatted(name, type.isInteger() ? "HUGEINT" : "DECIMAL(38," + type.scale() + ")");
+          .formatted(name, Sql.formatWideType(type));
     }
     // ISO 8601 gives year 10000 a plus sign, which DuckDB refuses.
     return "CAST(%s AS %s) AS %s"
@@ -152,9 +172,9 @@ final class AnswerComparator {
   }
 
   /** The CSV format puts an apostrophe before text that a spreadsheet would run as a formula. */
-  static String escapeFormula(Column column) {
+  static String escapeFormula(String name) {
     return "if(regexp_matches(%1$s, '^''*[-=+@\\t\\r]'), '''' || %1$s, %1$s) AS %1$s"
-        .formatted(quoteName(column.name()));
+        .formatted(quoteName(name));
   }
 
   /** Prints a time in ISO 8601, with every digit that DuckDB prints. */

@@ -7,6 +7,8 @@ import io.snaproll.tool.client.NodeClient;
 import io.snaproll.tool.client.NodeClient.UnprocessableException;
 import io.snaproll.tool.verify.AnswerParts.Exporter;
 import java.io.IOException;
+import io.snaproll.schema.Measure;
+import static java.util.stream.Collectors.joining;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,15 +29,15 @@ final class AnswerDownloads implements AutoCloseable {
   /** Fits a node with a 200 MiB heap, which a part of 1,000,000 groups does not. */
   static final long MAX_PART_GROUP_COUNT = 250_000;
 
-  /** A view summed to {@code dimensions}. {@code prefetch} gives whether it wrote {@code file}. */
+  /** {@code prefetch} gives whether it wrote {@code file}. */
   record Answer(
-      View view, List<Column> dimensions, Exporter exporter, Path file, Future<Boolean> prefetch) {
+      View view, Grouping grouping, Exporter exporter, Path file, Future<Boolean> prefetch) {
     /** {@code database} must have the view's recomputed groups. */
     Path awaitFile(DuckDb database) throws IOException, InterruptedException {
       try {
         return prefetch.get()
             ? file
-            : new AnswerParts(database, view, dimensions, MAX_PART_GROUP_COUNT, exporter, file)
+            : new AnswerParts(database, view, grouping.dimensions(), MAX_PART_GROUP_COUNT, exporter, file)
                 .downloadAnswer();
       } catch (ExecutionException e) {
         Throwables.throwIfInstanceOf(Objects.requireNonNull(e.getCause()), IOException.class);
@@ -54,17 +56,21 @@ final class AnswerDownloads implements AutoCloseable {
       long snapshotId,
       Path directory) {
     for (View view : views) {
-      for (List<Column> dimensions : listGroupings(view)) {
+      for (Grouping grouping : Grouping.listGroupings(view)) {
         Path file = directory.resolve("answer-" + answers.size() + ".csv");
-        List<String> names = dimensions.stream().map(Column::name).toList();
+        List<String> names = grouping.dimensions().stream().map(Column::name).toList();
+        String measures =
+            grouping.measures().equals(view.measures())
+                ? ""
+                : grouping.measures().stream().map(Measure::name).collect(joining(",", "&measures=", ""));
         Exporter exporter =
             (filters, target) ->
-                client.downloadRollup(view.name(), names, snapshotId, filters, target);
+                client.downloadRollup(view.name(), names, snapshotId, measures + filters, target);
         Future<Boolean> prefetch =
             isPrefetched.test(view)
                 ? executor.submit(() -> tryExport(exporter, file))
                 : CompletableFuture.completedFuture(false);
-        answers.add(new Answer(view, dimensions, exporter, file, prefetch));
+        answers.add(new Answer(view, grouping, exporter, file, prefetch));
       }
     }
   }
@@ -77,16 +83,6 @@ final class AnswerDownloads implements AutoCloseable {
     } catch (UnprocessableException e) {
       return false;
     }
-  }
-
-  /** A cluster keeps the totals over the shard column apart from the groups, so both are read. */
-  private static List<List<Column>> listGroupings(View view) {
-    if (view.shardDimensionIndex() == view.unitDimensionIndex()) {
-      return List.of(view.dimensions());
-    }
-    List<Column> totalDimensions = new ArrayList<>(view.dimensions());
-    totalDimensions.remove(view.shardDimensionIndex());
-    return List.of(view.dimensions(), totalDimensions);
   }
 
   List<View> listViews() {

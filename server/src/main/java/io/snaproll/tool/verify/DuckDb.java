@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -84,6 +85,13 @@ public final class DuckDb implements AutoCloseable {
     }
   }
 
+  /** Defines the functions that the views of {@code schema} need. */
+  void prepareForViews(Schema schema) throws IOException {
+    for (String statement : ViewSql.listSetupStatements(schema)) {
+      execute(statement);
+    }
+  }
+
   int getThreadCount() {
     return threadCount;
   }
@@ -122,11 +130,20 @@ public final class DuckDb implements AutoCloseable {
 
   /** Returns the first column of a query's rows. */
   List<String> queryStrings(String sql) throws IOException {
+    return queryColumn(sql, 1);
+  }
+
+  /** Returns the text of the physical plan. */
+  String explainQuery(String query) throws IOException {
+    return queryColumn("EXPLAIN (FORMAT json) " + query, 2).getFirst();
+  }
+
+  private List<String> queryColumn(String sql, int columnNumber) throws IOException {
     try (Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery(sql)) {
       List<String> values = new ArrayList<>();
       while (rows.next()) {
-        values.add(rows.getString(1));
+        values.add(rows.getString(columnNumber));
       }
       return values;
     } catch (SQLException e) {

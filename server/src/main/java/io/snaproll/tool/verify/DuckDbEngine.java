@@ -1,5 +1,6 @@
 package io.snaproll.tool.verify;
 
+import io.snaproll.schema.Relation;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
 import java.io.IOException;
@@ -15,6 +16,7 @@ public final class DuckDbEngine implements RecomputeEngine {
 
   private final DuckDb database;
   private final LocalFiles files;
+  private final RelationRecompute relations;
   private final long maxBatchRowCount;
 
   public DuckDbEngine(Context context) throws IOException {
@@ -22,7 +24,8 @@ public final class DuckDbEngine implements RecomputeEngine {
     files = new LocalFiles(context.store(), context.workspace().getDirectory());
     maxBatchRowCount =
         context.workspace().getMemoryLimitMib() * BATCH_ROWS_PER_MIB / database.getThreadCount();
-    StoredZones.install(database, context.schema());
+    database.prepareForViews(context.schema());
+    relations = new RelationRecompute(database, context.log());
   }
 
   @Override
@@ -56,7 +59,12 @@ public final class DuckDbEngine implements RecomputeEngine {
   }
 
   @Override
-  public void evaluateJoin(View view) throws IOException {
-    JoinRecompute.evaluateView(database, view);
+  public void evaluateView(View view) throws IOException {
+    relations.evaluateView(view);
+  }
+
+  @Override
+  public void evaluateRelation(View view, Relation relation) throws IOException {
+    relations.evaluateRelation(view, relation);
   }
 }

@@ -8,10 +8,13 @@ import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
 import io.snaproll.tool.verify.TableSql.Stage;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.util.List;
+import com.google.common.collect.Iterables;
 
 /**
- * Evaluates the views of one table in DuckDB, from their own SQL.
+ * Finds the live rows of one table in DuckDB, and evaluates its additive views from their own SQL.
  *
  * <p>DuckDB can spill one large operator, but runs out of memory when a query has two. So each
  * stage is a statement of its own, and a view runs over batches of files that fit in memory, one
@@ -43,7 +46,7 @@ public final class Recompute {
    */
   public static List<String> checkViews(Schema schema) throws IOException {
     try (DuckDb database = new DuckDb()) {
-      StoredZones.install(database, schema);
+      database.prepareForViews(schema);
       for (View view : schema.views()) {
         try {
           evaluateWithoutRows(database, view);
@@ -56,21 +59,21 @@ public final class Recompute {
   }
 
   private static void evaluateWithoutRows(DuckDb database, View view) throws IOException {
-    for (Table table : JoinRecompute.listTables(view)) {
+    for (Table table : DeclaredShape.listTables(view.relation())) {
       Recompute recompute = new Recompute(database, new TableSql(table, List.of()), 1);
-      if (!view.formula().hasJoin()) {
+      if (new DeclaredShape(view).isAdditive()) {
         recompute.evaluateView(view);
         return;
       }
       recompute.copyLiveRows();
     }
-    JoinRecompute.evaluateView(database, view);
+    new RelationRecompute(database, new PrintWriter(Writer.nullWriter())).evaluateView(view);
   }
 
-  /** Stores the table's live rows for {@link JoinRecompute}. */
+  /** Stores the table's live rows for {@link RelationRecompute}. */
   void copyLiveRows() throws IOException {
     Table table = batches.getFirst().table();
-    String copyName = JoinRecompute.formatCopyName(table);
+    String copyName = RelationRecompute.formatCopyName(table);
     String insert = " INSERT INTO %s FROM %s".formatted(copyName, quoteName(table.name()));
     database.execute(new TableSql(table, List.of()).formatCreateBatchView(table));
     database.execute(
@@ -80,14 +83,17 @@ public final class Recompute {
         batches.stream().map(batch -> batch.formatCreateBatchView(table) + insert).toList());
   }
 
-  /** Replaces the table {@code _groups} with the view's rows. */
+  /** Replaces the table {@code _groups} with the rows of an additive view. */
   void evaluateView(View view) throws IOException {
-    Table table = view.formula().inputs().getFirst().table();
+    Table table = Iterables.getOnlyElement(DeclaredShape.listTables(view.relation()));
     boolean isSplit = batches.size() > 1;
     TableSql initial = isSplit ? new TableSql(table, List.of()) : batches.getFirst();
     database.execute(initial.formatCreateBatchView(table));
-    database.execute("CREATE OR REPLACE TABLE _groups AS " + ViewSql.formatSelect(view));
-    database.execute("DROP VIEW " + quoteName(table.name()));
+    try {
+      database.execute("CREATE OR REPLACE TABLE _groups AS " + ViewSql.formatSelect(view));
+    } finally {
+      database.execute("DROP VIEW " + quoteName(table.name()));
+    }
     if (isSplit) {
       database.executeConcurrently(
           batches.stream()

@@ -1,5 +1,6 @@
 package io.snaproll.tool.verify;
 
+import io.snaproll.schema.Relation;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
@@ -25,19 +26,24 @@ public interface RecomputeEngine extends AutoCloseable {
 
     /**
      * Replaces the table {@code _groups} of the context's database with the rows of a view that
-     * reads only this table, once.
+     * counts and sums the rows of this table alone.
      */
     void evaluateView(View view) throws IOException;
 
-    /** Keeps the live rows for {@link RecomputeEngine#evaluateJoin}. */
+    /** Keeps the live rows for {@link RecomputeEngine#evaluateView}. */
     void retainRows() throws IOException;
   }
 
   /** {@code sources} are in event order, and their paths are keys of the context's store. */
   TableEvents openTable(Table table, List<EventSource> sources) throws IOException;
 
-  /** Like {@link TableEvents#evaluateView}, for a view whose tables' rows are retained. */
-  void evaluateJoin(View view) throws IOException;
+  /** Like {@link TableEvents#evaluateView}, for any view whose tables' rows are retained. */
+  default void evaluateView(View view) throws IOException {
+    evaluateRelation(view, view.relation());
+  }
+
+  /** Like {@link #evaluateView}, for another relation with the view's tables and columns. */
+  void evaluateRelation(View view, Relation relation) throws IOException;
 
   @Override
   default void close() {}

@@ -198,7 +198,7 @@ public final class RowHistory {
 
   private static String formatCsvField(Column column) {
     return column.type().isVarchar()
-        ? AnswerComparator.escapeFormula(column)
+        ? AnswerComparator.escapeFormula(column.name())
         : AnswerComparator.formatText(column);
   }
 

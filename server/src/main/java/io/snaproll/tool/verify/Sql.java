@@ -1,5 +1,6 @@
 package io.snaproll.tool.verify;
 
+import io.snaproll.schema.ColumnType;
 import java.util.Collection;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -21,6 +22,13 @@ public final class Sql {
     String pattern = path.replaceAll("[*?\\[]", "[$0]");
     // In a pattern DuckDB takes a backslash for a directory separator, and cannot escape it.
     return quoteText(pattern.equals(path) ? path : pattern.replace('\\', '?'));
+  }
+
+  /** Returns a type that also holds every sum of {@code type}. */
+  public static String formatWideType(ColumnType type) {
+    return type.isInteger()
+        ? "HUGEINT"
+        : type.isNumeric() ? "DECIMAL(38," + type.scale() + ")" : type.toString();
   }
 
   static <T> String joinList(Collection<T> items, Function<T, String> format) {

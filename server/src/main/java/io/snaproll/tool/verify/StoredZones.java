@@ -31,12 +31,6 @@ final class StoredZones {
 
   private StoredZones() {}
 
-  static void install(DuckDb database, Schema schema) throws IOException {
-    for (String statement : listStatements(schema)) {
-      database.execute(statement);
-    }
-  }
-
   static List<String> listStatements(Schema schema) {
     List<String> statements = new ArrayList<>();
     if (!schema.zones().isEmpty()) {

@@ -12,24 +12,30 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import io.snaproll.schema.Relation;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a cluster's answers with a recompute from the lake's event files at one pinned snapshot.
  * It shares no merge or rollup code with the cluster and reads nothing derived, so a bug cannot
- * cancel itself out. Whatever prevents a comparison is an exception, never a difference.
+ * cancel itself out. Whatever prevents a comparison is never a difference.
  */
 public final class Verifier {
   private static final int MAX_LISTED_DIFFERENCE_COUNT = 100;
 
-  /** {@code differences} describes the first of the {@code differenceCount} differing groups. */
+  /**
+   * {@code differences} describes the first of the {@code differenceCount} differing groups. Each
+   * of {@code omissions} names a view that could not be compared, and the cause.
+   */
   public record Report(
       long snapshotId,
       long eventCount,
       long groupCount,
       long differenceCount,
-      List<String> differences) {}
+      List<String> differences, List<String> omissions) {}
 
   private final Lake lake;
   private final NodeClient client;
@@ -50,8 +56,8 @@ public final class Verifier {
     this.log = log;
   }
 
-  /** Verifies snapshot {@code requestedId}, or the newest one if it is null. */
-  public Report verifySnapshot(@Nullable Long requestedId)
+  /** Verifies snapshot {@code requestedId}, or the newest one if it is null. Without {@code viewNames} it verifies every view. */
+  public Report verifySnapshot(@Nullable Long requestedId, List<String> viewNames)
       throws IOException, InterruptedException {
     NodeClient.Status status = client.fetchStatus();
     String servedLakeId = status.lakeId();
@@ -71,28 +77,39 @@ public final class Verifier {
       Predicate<View> isPrefetched =
           view ->
               hasEveryShard
-                  || JoinRecompute.listTables(view).stream()
+                  || DeclaredShape.listTables(view.relation()).stream()
                       .allMatch(
                           table ->
                               snapshot.countStoredRows(table)
                                   <= AnswerDownloads.MAX_PART_GROUP_COUNT);
       try (var downloads =
           new AnswerDownloads(
-              client, selectViews(snapshot, snapshotId), isPrefetched, snapshotId, directory)) {
+              client, selectViews(snapshot, snapshotId, viewNames), isPrefetched, snapshotId, directory)) {
         DuckDb database = workspace.openDatabase();
         try (RecomputeEngine engine =
             engineFactory.openEngine(
                 new RecomputeEngine.Context(
                     lake.store(), snapshot.getSchema(), workspace, database, log))) {
-          return compareViews(database, snapshot, snapshotId, engine, downloads);
+          return compareViews(database, snapshot, snapshotId, engine, downloads, viewNames.isEmpty());
         }
       }
     }
   }
 
   /** A view that became ready after the snapshot has no answer at it. */
-  private List<View> selectViews(SnapshotSql snapshot, long snapshotId) throws IOException {
+  private List<View> selectViews(SnapshotSql snapshot, long snapshotId, List<String> viewNames) throws IOException {
     List<View> views = snapshot.listReadableViews();
+    if (!viewNames.isEmpty()) {
+      List<String> readableNames = views.stream().map(View::name).toList();
+      for (String name : viewNames) {
+        if (!readableNames.contains(name)) {
+          throw new IOException(
+              "view=%s is not ready at snapshot %d; the ready views are %s"
+                  .formatted(name, snapshotId, readableNames));
+        }
+      }
+      return views.stream().filter(view -> viewNames.contains(view.name())).toList();
+    }
     for (View view : lake.schema().views()) {
       if (views.stream().noneMatch(readable -> readable.id() == view.id())) {
         log.printf("%s: skipped, because it was not ready at snapshot %d%n", view, snapshotId);
@@ -109,71 +126,96 @@ public final class Verifier {
       SnapshotSql snapshot,
       long snapshotId,
       RecomputeEngine engine,
-      AnswerDownloads downloads)
+      AnswerDownloads downloads, boolean readsEveryTable)
       throws IOException, InterruptedException {
-    Findings findings = new Findings(database, downloads);
+    Findings findings = new Findings(database, downloads, engine);
+    Map<Boolean, List<View>> viewsByAdditivity =
+        downloads.listViews().stream()
+            .collect(Collectors.partitioningBy(view -> new DeclaredShape(view).isAdditive()));
+    List<View> additiveViews = viewsByAdditivity.getOrDefault(true, List.of());
+    List<View> otherViews = viewsByAdditivity.getOrDefault(false, List.of());
     long eventCount = 0;
     for (Table table : snapshot.getSchema().tables()) {
+      Predicate<View> readsTable =
+          view -> view.relation().streamTables().anyMatch(read -> read.id() == table.id());
+      if (!readsEveryTable && downloads.listViews().stream().noneMatch(readsTable)) {
+        continue;
+      }
       RecomputeEngine.TableEvents events = engine.openTable(table, snapshot.listSources(table));
       long tableEventCount = events.countEvents();
       eventCount += tableEventCount;
       log.printf("%s: merging %,d events at snapshot %d%n", table, tableEventCount, snapshotId);
-      boolean isJoined = false;
-      for (View view : downloads.listViews()) {
-        if (JoinRecompute.listTables(view).stream().noneMatch(read -> read.id() == table.id())) {
-          continue;
-        }
-        if (view.formula().hasJoin()) {
-          isJoined = true;
-        } else {
-          log.printf("%s: recomputing%n", view);
-          events.evaluateView(view);
-          findings.compareAnswers(view);
-        }
+      for (View view : additiveViews.stream().filter(readsTable).toList()) {
+        log.printf("%s: recomputing%n", view);
+        events.evaluateView(view);
+        findings.compareAnswers(view);
       }
-      if (isJoined) {
+      if (otherViews.stream().anyMatch(readsTable)) {
         events.retainRows();
       }
     }
-    for (View view : downloads.listViews()) {
-      if (view.formula().hasJoin()) {
-        log.printf("%s: recomputing%n", view);
-        engine.evaluateJoin(view);
-        findings.compareAnswers(view);
-      }
+    for (View view : otherViews) {
+      findings.compareWholeView(view);
     }
     return new Report(
         snapshotId,
         eventCount,
         findings.groupCount,
         findings.differenceCount,
-        findings.differences);
+        findings.differences,
+        findings.omissions);
   }
 
   /** The result of the comparisons so far. */
   private final class Findings {
     final List<String> differences = new ArrayList<>();
+    final List<String> omissions = new ArrayList<>();
     long groupCount;
     long differenceCount;
     private final DuckDb database;
     private final AnswerDownloads downloads;
+    private final RecomputeEngine engine;
     private final AnswerComparator comparator;
 
-    Findings(DuckDb database, AnswerDownloads downloads) throws IOException {
+    Findings(DuckDb database, AnswerDownloads downloads, RecomputeEngine engine) {
       this.database = database;
       this.downloads = downloads;
+      this.engine = engine;
       comparator = new AnswerComparator(database);
+    }
+
+    /**
+     * Such a view may have committed rows that overflow. Then the recompute fails or the cluster
+     * refuses the read, and the other views can still be compared.
+     */
+    void compareWholeView(View view) throws IOException, InterruptedException {
+      log.printf("%s: recomputing%n", view);
+      try {
+        engine.evaluateView(view);
+      } catch (IOException e) {
+        omissions.add("%s: not compared: %s".formatted(view, e.getMessage()));
+        return;
+      }
+      try {
+        compareAnswers(view);
+      } catch (NodeClient.ConflictException e) {
+        omissions.add("%s: not compared: %s".formatted(view, e.getMessage()));
+      }
     }
 
     /** The database must have the view's recomputed groups. */
     void compareAnswers(View view) throws IOException, InterruptedException {
       for (AnswerDownloads.Answer answer : downloads.listAnswers(view)) {
-        List<Column> dimensions = answer.dimensions();
+        List<Column> dimensions = answer.grouping().dimensions();
         List<String> names = dimensions.stream().map(Column::name).toList();
         log.printf("%s: comparing by %s%n", view, names);
+        Relation relation = answer.grouping().relation();
+        if (relation != null) {
+          engine.evaluateRelation(view, relation);
+        }
         int maxListedCount = MAX_LISTED_DIFFERENCE_COUNT - differences.size();
         Comparison result =
-            comparator.compareAnswer(view, dimensions, answer.awaitFile(database), maxListedCount);
+            comparator.compareAnswer(view, answer.grouping(), answer.awaitFile(database), maxListedCount);
         groupCount += dimensions.equals(view.dimensions()) ? result.groupCount() : 0;
         differenceCount += result.differenceCount();
         differences.addAll(result.differences());

@@ -2,173 +2,67 @@ package io.snaproll.tool.verify;
 
 import static io.snaproll.tool.verify.Sql.joinList;
 import static io.snaproll.tool.verify.Sql.quoteName;
-import static io.snaproll.tool.verify.Sql.quoteText;
-import static java.util.stream.Collectors.joining;
 
-import io.snaproll.schema.ColumnType;
-import io.snaproll.schema.Formula;
+import io.snaproll.schema.Column;
 import io.snaproll.schema.Schema;
-import io.snaproll.schema.ValueText;
 import io.snaproll.schema.View;
-import io.snaproll.schema.ViewFormula;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
+import java.util.stream.Stream;
 
 /**
  * Gives DuckDB a view's SELECT: as it was written if DuckDB reads it alike, which checks the view's
- * parser too, and otherwise translated from its {@link Formula}s. DuckDB divides decimals in
- * floating point, so a translation divides unscaled 128-bit integers. Stateless.
+ * parser too, and otherwise translated by {@link RelationSql}. Stateless.
  */
 public final class ViewSql {
+  /**
+   * Shadows DuckDB's AVG, which returns a DOUBLE. A macro cannot name its argument's scale, so it
+   * takes the digits and the scale from the text of the sum.
+   */
+  private static final String AVERAGE_MACRO =
+      """
+      CREATE MACRO avg(_value) AS %s * cast_to_type(
+        '0.00000' || repeat('0', length(split_part(CAST(sum(_value) AS VARCHAR), '.', 2))) || '1',
+        sum(_value) * 0.000001)
+      """
+          .formatted(RelationSql.formatUnscaledAverage("sum(_value)", "count(_value)"));
+
   private ViewSql() {}
 
   /** Returns the statements that a database needs before it runs the views of {@code schema}. */
   public static List<String> listSetupStatements(Schema schema) {
-    return StoredZones.listStatements(schema);
+    List<String> statements = new ArrayList<>(StoredZones.listStatements(schema));
+    statements.add(AVERAGE_MACRO);
+    return statements;
   }
 
-  /** Returns a SELECT whose output names are those of the view's dimensions and measures. */
+  /**
+   * Returns one statement over tables and views of the declared names. Its output names are those
+   * of the view's dimensions and measures.
+   */
   public static String formatSelect(View view) {
-    return view.formula().isPortable() ? view.selectSql() : translateSelect(view);
+    return view.declaration().isPortable()
+        ? view.selectSql()
+        : RelationSql.formatQuery(view.relation(), table -> quoteName(table.name()));
   }
 
-  private static String translateSelect(View view) {
-    ViewFormula formula = view.formula();
-    StringJoiner values = new StringJoiner(", ");
-    StringJoiner outputs = new StringJoiner(", ");
-    for (int i = 0; i < view.dimensions().size(); i++) {
-      values.add(format(formula.dimensions().get(i)) + " AS _d" + i);
-      outputs.add("_d%d AS %s".formatted(i, quoteName(view.dimensions().get(i).name())));
-    }
-    for (int i = 0; i < view.measures().size(); i++) {
-      ViewFormula.Aggregate aggregate = formula.aggregates().get(i);
-      values.add(format(aggregate.argument()) + " AS _m" + i);
-      outputs.add(
-          "%s(_m%d) AS %s"
-              .formatted(
-                  aggregate.isCount() ? "count" : "sum",
-                  i,
-                  quoteName(view.measures().get(i).name())));
-    }
-    return "SELECT %s FROM (SELECT %s FROM %s WHERE %s) GROUP BY ALL"
-        .formatted(outputs, values, formatInputs(formula), format(formula.filter()));
+  /** Returns the dimensions and then the measures. */
+  public static List<Column> listColumns(View view) {
+    return Stream.concat(
+            view.dimensions().stream(),
+            view.measures().stream().map(measure -> new Column(measure.name(), measure.type(), true)))
+        .toList();
   }
 
-  private static String formatInputs(ViewFormula formula) {
-    if (!formula.hasJoin()) {
-      return quoteName(formula.inputs().getFirst().table().name());
-    }
-    return joinList(
-        formula.inputs(),
-        input ->
-            "(SELECT %s FROM %s)"
-                .formatted(
-                    joinList(
-                        input.table().columns(),
-                        column ->
-                            quoteName(column.name())
-                                + " AS "
-                                + quoteName(
-                                    ViewFormula.qualifyName(input.qualifier(), column.name()))),
-                    quoteName(input.table().name())));
-  }
-
-  /** Every number has 19 digits, so that no sum, product or comparison of two exceeds 38. */
-  private static String format(Formula formula) {
-    if (formula instanceof Formula.Constant constant && constant.value() == null) {
-      return "NULL";
-    }
-    ColumnType type = formula.type();
-    String sql = formatUntyped(formula);
-    return type.isNumeric() || type.isTemporal() || formula instanceof Formula.Constant
-        ? "CAST(%s AS %s)".formatted(sql, formatType(type))
-        : "(" + sql + ")";
-  }
-
-  private static String formatType(ColumnType type) {
-    return type.isInteger()
-        ? "BIGINT"
-        : type.isNumeric() ? "DECIMAL(19," + type.scale() + ")" : type.toString();
-  }
-
-  private static String formatUntyped(Formula formula) {
-    return switch (formula) {
-      case Formula.ColumnValue column -> quoteName(column.name());
-      case Formula.Constant(ColumnType type, Object value) ->
-          quoteText(value instanceof Long number ? ValueText.format(type, number) : "" + value);
-      case Formula.Cast cast -> format(cast.operand());
-      case Formula.Infix infix ->
-          infix.operands().stream()
-              .map(ViewSql::format)
-              .collect(joining(" " + infix.symbol() + " "));
-      case Formula.Test test -> test.template().formatted(format(test.operand()));
-      case Formula.Choice choice -> formatChoice(choice);
-      case Formula.Coalesce coalesce ->
-          "COALESCE(" + joinList(coalesce.operands(), ViewSql::format) + ")";
-      case Formula.Quotient quotient -> formatQuotient(quotient);
-      case Formula.Remainder remainder ->
-          formatUnscaled(remainder.dividend(), 0) + " % " + format(remainder.divisor());
-      case Formula.Like like ->
-          "%s LIKE %s ESCAPE '\\'".formatted(format(like.text()), quoteText(like.pattern()));
-      case Formula.MappedCase mapped -> formatMappedCase(mapped);
-      case Formula.Trimmed trimmed -> "rtrim(%s, ' ')".formatted(format(trimmed.text()));
-      case Formula.Truncation truncation ->
-          "date_trunc('%s', %s)".formatted(truncation.unit(), format(truncation.time()));
-      case Formula.Shift shift ->
-          "make_timestamp(epoch_us(%s)) + to_months(%d) + to_microseconds(%d)"
-              .formatted(
-                  format(shift.time()), shift.interval().monthCount(), shift.interval().micros());
-      case Formula.ZoneConversion(Formula instant, Formula zone) ->
-          "%s(%s, %s)"
-              .formatted(
-                  zone instanceof Formula.Constant ? "timezone" : StoredZones.ANY_ZONE_FUNCTION,
-                  format(zone),
-                  format(instant));
-    };
-  }
-
-  private static String formatChoice(Formula.Choice choice) {
-    StringBuilder sql = new StringBuilder("CASE");
-    for (int i = 0; i < choice.conditions().size(); i++) {
-      sql.append(" WHEN ").append(format(choice.conditions().get(i)));
-      sql.append(" THEN ").append(format(choice.values().get(i)));
-    }
-    return sql + " ELSE " + format(choice.elseValue()) + " END";
-  }
-
-  /** One more digit of the truncated quotient decides its rounding. {@code // 0} gives NULL. */
-  private static String formatQuotient(Formula.Quotient quotient) {
-    int scale = quotient.type().scale();
-    int exponent =
-        scale + 1 + quotient.divisor().type().scale() - quotient.dividend().type().scale();
-    return "CAST(%s(CAST(%s // %s AS DECIMAL(21,0)) * 0.1) AS DECIMAL(19,0)) * %s"
+  /** Returns the view's columns from {@code query}, in their order and types. */
+  static String formatTypedColumns(View view, String query) {
+    return "SELECT %s FROM (%s)"
         .formatted(
-            quotient.rounding() == RoundingMode.HALF_UP ? "round" : "trunc",
-            formatUnscaled(quotient.dividend(), Math.max(0, exponent)),
-            formatUnscaled(quotient.divisor(), Math.max(0, -exponent)),
-            BigDecimal.valueOf(1, scale).toPlainString());
-  }
-
-  /** Returns the unscaled value of {@code number} times 10 to the power of {@code exponent}. */
-  private static String formatUnscaled(Formula number, int exponent) {
-    return "(CAST(%s * %s AS HUGEINT) * %s)"
-        .formatted(
-            format(number),
-            BigInteger.TEN.pow(number.type().scale()),
-            BigInteger.TEN.pow(exponent));
-  }
-
-  /** {@code translate} builds its table for each row, so ASCII text avoids it. */
-  private static String formatMappedCase(Formula.MappedCase mapped) {
-    String sources = mapped.mapping().listSourceCharacters();
-    return """
-    list_transform([%s], lambda _text: CASE WHEN strlen(_text) = length(_text) \
-    THEN %s(_text) ELSE translate(_text, '%s', '%s') END)[1]\
-    """
-        .formatted(
-            format(mapped.text()), mapped.mapping(), sources, mapped.mapping().apply(sources));
+            joinList(
+                listColumns(view),
+                column ->
+                    "CAST(%1$s AS %2$s) AS %1$s"
+                        .formatted(quoteName(column.name()), Sql.formatWideType(column.type()))),
+            query);
   }
 }

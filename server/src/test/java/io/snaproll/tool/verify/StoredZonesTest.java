@@ -24,7 +24,7 @@ class StoredZonesTest {
   void equalsDuckDbsOwnRulesForAnUnchangedZoneInAnyYear() throws IOException {
     assertThat(Recompute.checkViews(NEW_YORK.compile())).isEmpty();
     try (DuckDb database = new DuckDb()) {
-      StoredZones.install(database, NEW_YORK.compile());
+      database.prepareForViews( NEW_YORK.compile());
       assertThat(
               database.countRows(
                   """
@@ -40,8 +40,7 @@ class StoredZonesTest {
   void followsTheStoredRulesWhereDuckDbHasOthers() throws IOException {
     var zones = Map.of("America/New_York", new ZoneDefinition(3_600, List.of(), List.of()));
     try (DuckDb database = new DuckDb()) {
-      StoredZones.install(
-          database,
+      database.prepareForViews(
           new SchemaDefinition(
                   "CREATE TABLE t (k INT PRIMARY KEY, v INT NOT NULL) WITH (version_column = 'v')",
                   zones)

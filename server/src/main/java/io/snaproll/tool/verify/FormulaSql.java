@@ -1,0 +1,130 @@
+package io.snaproll.tool.verify;
+
+import static io.snaproll.tool.verify.Sql.joinList;
+import static io.snaproll.tool.verify.Sql.quoteName;
+import static io.snaproll.tool.verify.Sql.quoteText;
+import static java.util.stream.Collectors.joining;
+
+import io.snaproll.schema.ColumnType;
+import io.snaproll.schema.Formula;
+import io.snaproll.schema.Schema;
+import io.snaproll.schema.ValueText;
+import io.snaproll.schema.View;
+import io.snaproll.schema.ViewFormula;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * Translates a {@link Formula} to DuckDB's SQL. DuckDB divides decimals in floating point, so a
+ * translation divides unscaled 128-bit integers. Immutable.
+ */
+final class FormulaSql {
+  private final IntFunction<String> columnsByIndex;
+
+  FormulaSql(IntFunction<String> columnsByIndex) {
+    this.columnsByIndex = columnsByIndex;
+  }
+
+  String formatColumn(Formula.ColumnValue column) {
+    return columnsByIndex.apply(column.parseIndex());
+  }
+
+  /** Every number has 19 digits, so that no sum, product or comparison of two exceeds 38. */
+  String format(Formula formula) {
+    if (formula instanceof Formula.Constant constant && constant.value() == null) {
+      return "NULL";
+    }
+    ColumnType type = formula.type();
+    String sql = formatUntyped(formula);
+    return type.isNumeric() || type.isTemporal() || formula instanceof Formula.Constant
+        ? "CAST(%s AS %s)".formatted(sql, formatType(type))
+        : "(" + sql + ")";
+  }
+
+  static String formatType(ColumnType type) {
+    return type.isInteger()
+        ? "BIGINT"
+        : type.isNumeric() ? "DECIMAL(19," + type.scale() + ")" : type.toString();
+  }
+
+  private String formatUntyped(Formula formula) {
+    return switch (formula) {
+      case Formula.ColumnValue column -> formatColumn(column);
+      case Formula.Constant(ColumnType type, Object value) ->
+          quoteText(value instanceof Long number ? ValueText.format(type, number) : "" + value);
+      case Formula.Cast cast -> format(cast.operand());
+      case Formula.Infix infix ->
+          infix.operands().stream()
+              .map(this::format)
+              .collect(joining(" " + infix.symbol() + " "));
+      case Formula.Test test -> test.template().formatted(format(test.operand()));
+      case Formula.Choice choice -> formatChoice(choice);
+      case Formula.Coalesce coalesce ->
+          "COALESCE(" + joinList(coalesce.operands(), this::format) + ")";
+      case Formula.Quotient quotient -> formatQuotient(quotient);
+      case Formula.Remainder remainder ->
+          formatUnscaled(remainder.dividend(), 0) + " % " + format(remainder.divisor());
+      case Formula.Like like ->
+          "%s LIKE %s ESCAPE '\\'".formatted(format(like.text()), quoteText(like.pattern()));
+      case Formula.MappedCase mapped -> formatMappedCase(mapped);
+      case Formula.Trimmed trimmed -> "rtrim(%s, ' ')".formatted(format(trimmed.text()));
+      case Formula.Truncation truncation ->
+          "date_trunc('%s', %s)".formatted(truncation.unit(), format(truncation.time()));
+      case Formula.Shift shift ->
+          "make_timestamp(epoch_us(%s)) + to_months(%d) + to_microseconds(%d)"
+              .formatted(
+                  format(shift.time()), shift.interval().monthCount(), shift.interval().micros());
+      case Formula.ZoneConversion(Formula instant, Formula zone) ->
+          "%s(%s, %s)"
+              .formatted(
+                  zone instanceof Formula.Constant ? "timezone" : StoredZones.ANY_ZONE_FUNCTION,
+                  format(zone),
+                  format(instant));
+    };
+  }
+
+  private String formatChoice(Formula.Choice choice) {
+    StringBuilder sql = new StringBuilder("CASE");
+    for (int i = 0; i < choice.conditions().size(); i++) {
+      sql.append(" WHEN ").append(format(choice.conditions().get(i)));
+      sql.append(" THEN ").append(format(choice.values().get(i)));
+    }
+    return sql + " ELSE " + format(choice.elseValue()) + " END";
+  }
+
+  /** One more digit of the truncated quotient decides its rounding. {@code // 0} gives NULL. */
+  private String formatQuotient(Formula.Quotient quotient) {
+    int scale = quotient.type().scale();
+    int exponent =
+        scale + 1 + quotient.divisor().type().scale() - quotient.dividend().type().scale();
+    return "CAST(%s(CAST(%s // %s AS DECIMAL(21,0)) * 0.1) AS DECIMAL(19,0)) * %s"
+        .formatted(
+            quotient.rounding() == RoundingMode.HALF_UP ? "round" : "trunc",
+            formatUnscaled(quotient.dividend(), Math.max(0, exponent)),
+            formatUnscaled(quotient.divisor(), Math.max(0, -exponent)),
+            BigDecimal.valueOf(1, scale).toPlainString());
+  }
+
+  /** Returns the unscaled value of {@code number} times 10 to the power of {@code exponent}. */
+  private String formatUnscaled(Formula number, int exponent) {
+    return "(CAST(%s * %s AS HUGEINT) * %s)"
+        .formatted(
+            format(number),
+            BigInteger.TEN.pow(number.type().scale()),
+            BigInteger.TEN.pow(exponent));
+  }
+
+  /** {@code translate} builds its table for each row, so ASCII text avoids it. */
+  private String formatMappedCase(Formula.MappedCase mapped) {
+    String sources = mapped.mapping().listSourceCharacters();
+    return """
+    list_transform([%s], lambda _text: CASE WHEN strlen(_text) = length(_text) \
+    THEN %s(_text) ELSE translate(_text, '%s', '%s') END)[1]\
+    """
+        .formatted(
+            format(mapped.text()), mapped.mapping(), sources, mapped.mapping().apply(sources));
+  }
+}
