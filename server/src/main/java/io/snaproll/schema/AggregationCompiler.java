@@ -19,9 +19,7 @@ final class AggregationCompiler {
   private final List<Column> dimensions = new ArrayList<>();
   private final List<TypedExpression> dimensionExpressions = new ArrayList<>();
   private final List<Measure> measures = new ArrayList<>();
-  private final List<ViewFormula.Aggregate> aggregates = new ArrayList<>();
   private final List<Evaluator> accumulators = new ArrayList<>();
-  private Formula filterFormula = new Formula.Constant(ColumnType.BOOLEAN, 1L);
 
   AggregationCompiler(ExpressionCompiler compiler) {
     this.compiler = compiler;
@@ -30,7 +28,6 @@ final class AggregationCompiler {
   /** {@code input} has the columns of the compiler's scope. */
   Aggregation compileAggregation(Table input, Expression filterNode, List<Output> outputs) {
     TypedExpression filter = compiler.compileCondition(filterNode);
-    filterFormula = filter.formula();
     for (Output output : outputs) {
       Expression node = output.expression();
       boolean isFiltered = node.isCallOf(Operator.FILTER);
@@ -57,16 +54,6 @@ final class AggregationCompiler {
         List.copyOf(measures));
   }
 
-  /** Returns the meaning of what {@link #compileAggregation} compiled over {@code inputs}. */
-  ViewFormula createFormula(List<ViewFormula.Input> inputs, boolean isPortable) {
-    return new ViewFormula(
-        inputs,
-        filterFormula,
-        TypedExpression.listFormulas(dimensionExpressions),
-        List.copyOf(aggregates),
-        isPortable);
-  }
-
   private void addDimension(Output output) {
     TypedExpression expression = compiler.compileValue(output.expression());
     dimensions.add(new Column(addOutputName(output), expression.type(), expression.nullable()));
@@ -84,7 +71,6 @@ final class AggregationCompiler {
       argument =
           compiler.compileValue(new Call(Operator.CASE, operands, output.expression().getSource()));
     }
-    aggregates.add(new ViewFormula.Aggregate(isCount, argument.formula()));
     if (isCount) {
       boolean countsAll = call.operands().isEmpty() && condition == null;
       int countIndex = countsAll ? 0 : addAccumulator(Logic.isNotNull(argument));

@@ -28,7 +28,7 @@ public sealed interface Formula {
     };
   }
 
-  /** A column of the view's table. */
+  /** A column of the input row. */
   record ColumnValue(ColumnType type, String name) implements Formula {
     /** Returns the column's index in the input of a {@link Relation}. */
     public int parseIndex() {

@@ -57,7 +57,6 @@ final class PlanBinder {
         new View.Query(
             sql,
             declaration,
-            null,
             new View.ZoneUsage(Set.copyOf(zoneNames), hasZoneColumn),
             List.copyOf(scans),
             rowsBySource.values().stream()

@@ -1,12 +1,9 @@
 package io.snaproll.schema;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A materialized view: a filter, a grouping and sums over one table or a join of several. The key
@@ -33,7 +30,6 @@ public final class View {
   record Query(
       String sql,
       Supplier<ViewDeclaration> declaration,
-      @Nullable ViewFormula formula,
       ZoneUsage zoneUsage,
       List<Projection> scans,
       List<BoundOperator> operators,
@@ -229,11 +225,6 @@ public final class View {
         declaration().relation(),
         Expressions.concat(
             Lists.transform(dimensions, Column::name), Lists.transform(measures(), Measure::name)));
-  }
-
-  /** Only for a view without a plan. */
-  public ViewFormula formula() {
-    return requireNonNull(query.formula());
   }
 
   /** Returns the first flow into the shards. A view without a plan has no other. */

@@ -2,7 +2,6 @@ package io.snaproll.schema;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
-import io.snaproll.schema.QuerySyntax.Output;
 import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Name;
 import io.snaproll.schema.syntax.Expression.NumberLiteral;
@@ -19,7 +18,6 @@ import java.util.function.Supplier;
  */
 final class ViewCompiler {
   private final QuerySyntax.Select select;
-  private final ViewFormula.Input input;
   private final ViewStatement statement;
   private final int ddlVersion;
   private final ExpressionCompiler compiler;
@@ -33,8 +31,8 @@ final class ViewCompiler {
     this.statement = statement;
     this.ddlVersion = ddlVersion;
     select = (QuerySyntax.Select) statement.query();
-    input = new ViewFormula.Input(table, ((QuerySyntax.Reference) select.from()).alias().name());
-    compiler = new ExpressionCompiler(Scope.ofTable(input.qualifier(), table), zones, ddlVersion);
+    String qualifier = ((QuerySyntax.Reference) select.from()).alias().name();
+    compiler = new ExpressionCompiler(Scope.ofTable(qualifier, table), zones, ddlVersion);
     outputs = new AggregationCompiler(compiler);
     aggregation = outputs.compileAggregation(table, select.filter(), select.outputs());
     dimensions = aggregation.projection().columns();
@@ -55,7 +53,6 @@ final class ViewCompiler {
         new View.Query(
             statement.header().sql(),
             declaration,
-            createFormula(),
             compiler.getZoneUsage(),
             List.of(aggregation.projection()),
             List.of(),
@@ -68,16 +65,6 @@ final class ViewCompiler {
         query,
         new View.Layout(dimensions.size(), shardDimensionIndex, unitDimensionIndex, -1, -1),
         ddlVersion >= SchemaDefinition.GROUP_LIMIT_DDL_VERSION);
-  }
-
-  private ViewFormula createFormula() {
-    boolean isPortable =
-        !compiler.padding.hasTrimmedText()
-            && ExpressionCompiler.isPortable(select.filter())
-            && select.outputs().stream()
-                .map(Output::expression)
-                .allMatch(ExpressionCompiler::isPortable);
-    return outputs.createFormula(List.of(input), isPortable);
   }
 
   private Expression resolveColumns(Expression expression) {

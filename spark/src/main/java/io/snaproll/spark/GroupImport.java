@@ -30,9 +30,9 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.types.StructField;
 
 /**
- * Copies the result of a {@link RelationTranslator} to the table {@code _groups} of the driver's DuckDB,
- * through a local CSV file with text in hexadecimal. The driver's heap holds a few partitions at a
- * time, and nothing is written to shared storage. The driver's main thread uses it.
+ * Copies the result of a {@link RelationTranslator} to the table {@code _groups} of the driver's
+ * DuckDB, through a local CSV file with text in hexadecimal. The driver's heap holds a few
+ * partitions at a time, and nothing is written to shared storage. The driver's main thread uses it.
  */
 final class GroupImport {
   private static final int COLLECTED_PARTITION_COUNT = 32;

@@ -159,7 +159,9 @@ final class RelationTranslator {
         IntStream.range(0, keyCount).mapToObj(RelationTranslator::getColumn).toArray(Column[]::new);
     // The API needs an aggregate, and the optimizer removes an unread one.
     return selectColumns(
-        values.groupBy(keys).agg(count(lit(1)), aggregates), indexes, RelationTranslator::getColumn);
+        values.groupBy(keys).agg(count(lit(1)), aggregates),
+        indexes,
+        RelationTranslator::getColumn);
   }
 
   private static Column translateAggregate(Aggregate aggregate, Column value, boolean isWide) {
@@ -174,7 +176,8 @@ final class RelationTranslator {
             (sum, count) ->
                 sum == null
                     ? null
-                    : sum.movePointRight(6).divide(BigDecimal.valueOf(count), 0, RoundingMode.HALF_UP);
+                    : sum.movePointRight(6)
+                        .divide(BigDecimal.valueOf(count), 0, RoundingMode.HALF_UP);
         yield udf(divide, WIDE_TYPE).apply(sumExactly(value, isWide), count(value));
       }
     };

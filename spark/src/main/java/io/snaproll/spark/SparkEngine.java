@@ -2,9 +2,9 @@ package io.snaproll.spark;
 
 import com.google.common.base.Throwables;
 import io.snaproll.schema.Relation;
-import io.snaproll.spark.RelationTranslator.RowReader;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
+import io.snaproll.spark.RelationTranslator.RowReader;
 import io.snaproll.tool.cli.Main;
 import io.snaproll.tool.verify.EventSource;
 import io.snaproll.tool.verify.RecomputeEngine;
@@ -90,7 +90,8 @@ public final class SparkEngine implements RecomputeEngine {
   @Override
   public void evaluateRelation(View view, Relation relation) throws IOException {
     importGroups(
-        view, relation,
+        view,
+        relation,
         (table, columnIndexes) ->
             Objects.requireNonNull(retainedRowsByTableId.get(table.id()))
                 .readLiveRows(table, columnIndexes));

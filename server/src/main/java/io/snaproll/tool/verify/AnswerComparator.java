@@ -3,20 +3,20 @@ package io.snaproll.tool.verify;
 import static io.snaproll.tool.verify.Sql.joinList;
 import static io.snaproll.tool.verify.Sql.quoteName;
 import static io.snaproll.tool.verify.Sql.quoteText;
+import static java.util.Objects.requireNonNull;
 
 import io.snaproll.schema.Column;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.Measure;
-import io.snaproll.schema.View;
 import io.snaproll.schema.Relation.Aggregate;
-import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+import io.snaproll.schema.View;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the table {@code _groups} of a {@link Recompute} with CSV answers, as multisets of exact
@@ -35,9 +35,7 @@ final class AnswerComparator {
     this.database = database;
   }
 
-  /**
-   * Compares the view that was evaluated last, combined by {@code grouping}, with an answer.
-   */
+  /** Compares the view that was evaluated last, combined by {@code grouping}, with an answer. */
   Comparison compareAnswer(View view, Grouping grouping, Path csvFile, int maxListedCount)
       throws IOException {
     List<Column> dimensions = grouping.dimensions();
@@ -115,13 +113,17 @@ final class AnswerComparator {
     List<String> items = new ArrayList<>();
     for (Column dimension : grouping.dimensions()) {
       items.add(
-          dimension.type().isVarchar() ? escapeFormula(dimension.name()) : quoteName(dimension.name()));
+          dimension.type().isVarchar()
+              ? escapeFormula(dimension.name())
+              : quoteName(dimension.name()));
     }
     DeclaredShape shape = new DeclaredShape(view);
     for (Measure measure : grouping.measures()) {
       String function = isCombined ? nameCombiningFunction(shape.findFunction(measure)) : "";
       items.add(
-          (measure.type().isVarchar() ? escapeFormula(measure.name()) : function + "(%1$s) AS %1$s".formatted(quoteName(measure.name()))));
+          (measure.type().isVarchar()
+              ? escapeFormula(measure.name())
+              : function + "(%1$s) AS %1$s".formatted(quoteName(measure.name()))));
     }
     return "SELECT %s FROM _groups%s"
         .formatted(String.join(", ", items), isCombined ? " GROUP BY ALL HAVING count(*) > 0" : "");

@@ -1,14 +1,15 @@
 package io.snaproll.tool.verify;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.base.Throwables;
 import io.snaproll.schema.Column;
+import io.snaproll.schema.Measure;
 import io.snaproll.schema.View;
 import io.snaproll.tool.client.NodeClient;
 import io.snaproll.tool.client.NodeClient.UnprocessableException;
 import io.snaproll.tool.verify.AnswerParts.Exporter;
 import java.io.IOException;
-import io.snaproll.schema.Measure;
-import static java.util.stream.Collectors.joining;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,8 @@ final class AnswerDownloads implements AutoCloseable {
       try {
         return prefetch.get()
             ? file
-            : new AnswerParts(database, view, grouping.dimensions(), MAX_PART_GROUP_COUNT, exporter, file)
+            : new AnswerParts(
+                    database, view, grouping.dimensions(), MAX_PART_GROUP_COUNT, exporter, file)
                 .downloadAnswer();
       } catch (ExecutionException e) {
         Throwables.throwIfInstanceOf(Objects.requireNonNull(e.getCause()), IOException.class);
@@ -62,7 +64,9 @@ final class AnswerDownloads implements AutoCloseable {
         String measures =
             grouping.measures().equals(view.measures())
                 ? ""
-                : grouping.measures().stream().map(Measure::name).collect(joining(",", "&measures=", ""));
+                : grouping.measures().stream()
+                    .map(Measure::name)
+                    .collect(joining(",", "&measures=", ""));
         Exporter exporter =
             (filters, target) ->
                 client.downloadRollup(view.name(), names, snapshotId, measures + filters, target);

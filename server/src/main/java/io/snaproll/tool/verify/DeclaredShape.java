@@ -2,6 +2,7 @@ package io.snaproll.tool.verify;
 
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.Formula;
+import io.snaproll.schema.Measure;
 import io.snaproll.schema.Relation;
 import io.snaproll.schema.Relation.Aggregate;
 import io.snaproll.schema.Relation.Term;
@@ -11,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
-import io.snaproll.schema.Measure;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -50,7 +50,8 @@ final class DeclaredShape {
             Collectors.toMap(
                 Table::id,
                 table -> table,
-                (first, second) -> first.columns().size() < second.columns().size() ? second : first,
+                (first, second) ->
+                    first.columns().size() < second.columns().size() ? second : first,
                 TreeMap::new))
         .values();
   }
@@ -70,7 +71,9 @@ final class DeclaredShape {
 
   /** Returns the measures that are a plain aggregate with one of {@code functions}. */
   List<Measure> listMeasures(Set<Aggregate.Function> functions) {
-    return view.measures().stream().filter(measure -> functions.contains(findFunction(measure))).toList();
+    return view.measures().stream()
+        .filter(measure -> functions.contains(findFunction(measure)))
+        .toList();
   }
 
   /** Returns null if the measure is an expression. */
@@ -84,7 +87,11 @@ final class DeclaredShape {
   /** Returns whether there are dimensions, they are the keys of GROUP BY, and HAVING is absent. */
   boolean canRegroup() {
     List<Integer> indexes =
-        IntStream.range(0, view.dimensions().size()).map(this::findSourceIndex).sorted().boxed().toList();
+        IntStream.range(0, view.dimensions().size())
+            .map(this::findSourceIndex)
+            .sorted()
+            .boxed()
+            .toList();
     return source instanceof Relation.Group group
         && !indexes.isEmpty()
         && indexes.equals(IntStream.range(0, group.keys().size()).boxed().toList())

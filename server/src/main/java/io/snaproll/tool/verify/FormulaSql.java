@@ -1,20 +1,15 @@
 package io.snaproll.tool.verify;
 
 import static io.snaproll.tool.verify.Sql.joinList;
-import static io.snaproll.tool.verify.Sql.quoteName;
 import static io.snaproll.tool.verify.Sql.quoteText;
 import static java.util.stream.Collectors.joining;
 
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.Formula;
-import io.snaproll.schema.Schema;
 import io.snaproll.schema.ValueText;
-import io.snaproll.schema.View;
-import io.snaproll.schema.ViewFormula;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
-import java.util.List;
 import java.util.function.IntFunction;
 
 /**
@@ -57,9 +52,7 @@ final class FormulaSql {
           quoteText(value instanceof Long number ? ValueText.format(type, number) : "" + value);
       case Formula.Cast cast -> format(cast.operand());
       case Formula.Infix infix ->
-          infix.operands().stream()
-              .map(this::format)
-              .collect(joining(" " + infix.symbol() + " "));
+          infix.operands().stream().map(this::format).collect(joining(" " + infix.symbol() + " "));
       case Formula.Test test -> test.template().formatted(format(test.operand()));
       case Formula.Choice choice -> formatChoice(choice);
       case Formula.Coalesce coalesce ->

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.List;
-import com.google.common.collect.Iterables;
 
 /**
  * Finds the live rows of one table in DuckDB, and evaluates its additive views from their own SQL.
@@ -85,7 +84,7 @@ public final class Recompute {
 
   /** Replaces the table {@code _groups} with the rows of an additive view. */
   void evaluateView(View view) throws IOException {
-    Table table = Iterables.getOnlyElement(DeclaredShape.listTables(view.relation()));
+    Table table = view.relation().streamTables().findFirst().orElseThrow();
     boolean isSplit = batches.size() > 1;
     TableSql initial = isSplit ? new TableSql(table, List.of()) : batches.getFirst();
     database.execute(initial.formatCreateBatchView(table));

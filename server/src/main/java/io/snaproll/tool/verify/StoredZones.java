@@ -3,7 +3,6 @@ package io.snaproll.tool.verify;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.ZoneDefinition;
 import io.snaproll.schema.ZoneOffsets;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -3,6 +3,7 @@ package io.snaproll.tool.verify;
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Lake;
 import io.snaproll.schema.Column;
+import io.snaproll.schema.Relation;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
 import io.snaproll.tool.client.NodeClient;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import io.snaproll.schema.Relation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,8 @@ public final class Verifier {
       long eventCount,
       long groupCount,
       long differenceCount,
-      List<String> differences, List<String> omissions) {}
+      List<String> differences,
+      List<String> omissions) {}
 
   private final Lake lake;
   private final NodeClient client;
@@ -56,7 +57,10 @@ public final class Verifier {
     this.log = log;
   }
 
-  /** Verifies snapshot {@code requestedId}, or the newest one if it is null. Without {@code viewNames} it verifies every view. */
+  /**
+   * Verifies snapshot {@code requestedId}, or the newest one if it is null. Without {@code
+   * viewNames} it verifies every view.
+   */
   public Report verifySnapshot(@Nullable Long requestedId, List<String> viewNames)
       throws IOException, InterruptedException {
     NodeClient.Status status = client.fetchStatus();
@@ -84,20 +88,26 @@ public final class Verifier {
                                   <= AnswerDownloads.MAX_PART_GROUP_COUNT);
       try (var downloads =
           new AnswerDownloads(
-              client, selectViews(snapshot, snapshotId, viewNames), isPrefetched, snapshotId, directory)) {
+              client,
+              selectViews(snapshot, snapshotId, viewNames),
+              isPrefetched,
+              snapshotId,
+              directory)) {
         DuckDb database = workspace.openDatabase();
         try (RecomputeEngine engine =
             engineFactory.openEngine(
                 new RecomputeEngine.Context(
                     lake.store(), snapshot.getSchema(), workspace, database, log))) {
-          return compareViews(database, snapshot, snapshotId, engine, downloads, viewNames.isEmpty());
+          return compareViews(
+              database, snapshot, snapshotId, engine, downloads, viewNames.isEmpty());
         }
       }
     }
   }
 
   /** A view that became ready after the snapshot has no answer at it. */
-  private List<View> selectViews(SnapshotSql snapshot, long snapshotId, List<String> viewNames) throws IOException {
+  private List<View> selectViews(SnapshotSql snapshot, long snapshotId, List<String> viewNames)
+      throws IOException {
     List<View> views = snapshot.listReadableViews();
     if (!viewNames.isEmpty()) {
       List<String> readableNames = views.stream().map(View::name).toList();
@@ -126,7 +136,8 @@ public final class Verifier {
       SnapshotSql snapshot,
       long snapshotId,
       RecomputeEngine engine,
-      AnswerDownloads downloads, boolean readsEveryTable)
+      AnswerDownloads downloads,
+      boolean readsEveryTable)
       throws IOException, InterruptedException {
     Findings findings = new Findings(database, downloads, engine);
     Map<Boolean, List<View>> viewsByAdditivity =
@@ -215,7 +226,8 @@ public final class Verifier {
         }
         int maxListedCount = MAX_LISTED_DIFFERENCE_COUNT - differences.size();
         Comparison result =
-            comparator.compareAnswer(view, answer.grouping(), answer.awaitFile(database), maxListedCount);
+            comparator.compareAnswer(
+                view, answer.grouping(), answer.awaitFile(database), maxListedCount);
         groupCount += dimensions.equals(view.dimensions()) ? result.groupCount() : 0;
         differenceCount += result.differenceCount();
         differences.addAll(result.differences());

@@ -50,7 +50,8 @@ public final class ViewSql {
   public static List<Column> listColumns(View view) {
     return Stream.concat(
             view.dimensions().stream(),
-            view.measures().stream().map(measure -> new Column(measure.name(), measure.type(), true)))
+            view.measures().stream()
+                .map(measure -> new Column(measure.name(), measure.type(), true)))
         .toList();
   }
 

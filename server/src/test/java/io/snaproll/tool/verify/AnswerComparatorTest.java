@@ -167,7 +167,8 @@ final class AnswerComparatorTest {
               .selectTable(view.tables().getFirst(), builder.lake.store()::locate);
       new Recompute(database, table, 1).evaluateView(view);
       Path file = Files.writeString(directory.resolve("answer.csv"), csv);
-      return new AnswerComparator(database).compareAnswer(view, new Grouping(dimensions, view.measures(), null), file, 100);
+      return new AnswerComparator(database)
+          .compareAnswer(view, new Grouping(dimensions, view.measures(), null), file, 100);
     }
   }
 }

@@ -139,7 +139,8 @@ final class AnswerPartsTest {
                   exporter,
                   directory.resolve("answer.csv"))
               .downloadAnswer();
-      return new AnswerComparator(database).compareAnswer(view, new Grouping(dimensions, view.measures(), null), file, 100);
+      return new AnswerComparator(database)
+          .compareAnswer(view, new Grouping(dimensions, view.measures(), null), file, 100);
     }
   }
 

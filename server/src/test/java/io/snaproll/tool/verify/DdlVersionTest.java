@@ -132,7 +132,7 @@ class DdlVersionTest {
     assertThat(ValueText.format(view.dimensions().getFirst().type(), result.getLong(0)))
         .isEqualTo(expected);
     try (DuckDb database = new DuckDb()) {
-      database.prepareForViews( schema);
+      database.prepareForViews(schema);
       database.execute(
           "CREATE TABLE t AS SELECT 0 k, TIMESTAMPTZ '%s' ts, 'C7' code, 'C7 ' AS label, 'C7 ' note, '%s' AS zone"
               .formatted(TIME, zone));

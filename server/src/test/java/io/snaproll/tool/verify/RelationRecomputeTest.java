@@ -106,7 +106,8 @@ class RelationRecomputeTest {
   }
 
   private static View compileView(String select) {
-    Schema schema = SchemaDefinition.capture(DDL + "CREATE MATERIALIZED VIEW t AS " + select).compile();
+    Schema schema =
+        SchemaDefinition.capture(DDL + "CREATE MATERIALIZED VIEW t AS " + select).compile();
     return schema.views().getLast();
   }
 

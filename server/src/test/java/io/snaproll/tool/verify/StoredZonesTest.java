@@ -24,7 +24,7 @@ class StoredZonesTest {
   void equalsDuckDbsOwnRulesForAnUnchangedZoneInAnyYear() throws IOException {
     assertThat(Recompute.checkViews(NEW_YORK.compile())).isEmpty();
     try (DuckDb database = new DuckDb()) {
-      database.prepareForViews( NEW_YORK.compile());
+      database.prepareForViews(NEW_YORK.compile());
       assertThat(
               database.countRows(
                   """
