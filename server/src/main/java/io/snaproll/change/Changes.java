@@ -1,7 +1,10 @@
 package io.snaproll.change;
 
+import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -21,10 +24,10 @@ import java.util.function.Predicate;
  * <p>From feature level 4, a record with an empty series key counts a {@link ViewError}: its time
  * is the error's id, and its row count the weight. Every shard gets one.
  *
- * <p>From that level, a record may instead have the {@link RowChange}s for one operator bucket. Its
- * <em>destination id</em> stands in place of the shard id, and is at least the number of shards. A
- * 0 follows, and then each change: the arrangement id, the key and the other values, each after its
- * length, and the weight. In a chunk these records come first.
+ * <p>From that level, a record may instead have the <em>row changes</em> for one operator bucket.
+ * Its <em>destination id</em> stands in place of the shard id, and is at least the number of
+ * shards. A 0 follows, and then each change: the length of the next two fields, the arrangement id,
+ * the key's {@link ArrangedValues}, and an {@link EncodedRow}. In a chunk these records come first.
  */
 public final class Changes {
   /** Stands for a NULL time, and for the time of a view without one. It sorts last. */
@@ -50,6 +53,19 @@ public final class Changes {
   public static boolean hasRowChanges(byte[] chunk, int shardCount) {
     ChangeReader reader = new ChangeReader(chunk);
     return reader.nextRecord() && reader.shardId() >= shardCount;
+  }
+
+  /** Passes on a copy of the row changes of each record that has {@code destinationId}. */
+  public static void forEachRowRecord(
+      byte[] changes, int destinationId, Consumer<byte[]> consumer) {
+    for (ByteReader reader = new ByteReader(changes); reader.hasRemaining(); ) {
+      int recordEnd = reader.readUnsignedInt() + reader.position();
+      if (reader.readUnsignedInt() == destinationId) {
+        var _ = reader.readUnsigned();
+        consumer.accept(Arrays.copyOfRange(changes, reader.position(), recordEnd));
+      }
+      reader.seek(recordEnd);
+    }
   }
 
   /** Returns the records of {@code changes} whose shard or destination is in {@code shardIds}. */

@@ -3,6 +3,7 @@ package io.snaproll.change;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.snaproll.common.ByteWriter;
+import io.snaproll.common.UuidText;
 import io.snaproll.schema.Arrangement;
 import io.snaproll.schema.Contribution;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -20,10 +21,11 @@ public final class RowChangeWriter {
 
   private final int shardCount;
   private final int partitionCount;
-  private final Int2ObjectMap<ArrangedRows> codecsByArrangementId = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Accumulators> sumsByCount = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<ByteWriter> recordsByDestinationId = new Int2ObjectOpenHashMap<>();
   private final ByteWriter key = new ByteWriter();
   private final ByteWriter values = new ByteWriter();
+  private final byte[] packedUuid = new byte[UuidText.PACKED_BYTES];
   private int sizeBytes;
 
   /** Each stage has {@code partitionCount} operator buckets. */
@@ -32,24 +34,26 @@ public final class RowChangeWriter {
     this.partitionCount = partitionCount;
   }
 
-  /** Drops a row whose key has a NULL. Returns the size of the row in bytes. */
+  /** Returns the size of the row in bytes. */
   public int append(Arrangement target, Contribution row, long weight) {
     key.clear();
+    key.writeUnsigned(target.id());
+    int idBytes = key.size();
     values.clear();
-    if (!getCodec(target).tryEncode(row, key, values)) {
-      return key.size();
+    for (int i = 0; i < row.dimensionCount(); i++) {
+      ArrangedValues.writeValue(row, i, packedUuid, i < target.keyColumnCount() ? key : values);
     }
-    long keyHash = KEY_HASHER.hashBytesToLong(key.array(), 0, key.size());
+    long keyHash = KEY_HASHER.hashBytesToLong(key.array(), idBytes, key.size() - idBytes);
     int partition = (int) Math.unsignedMultiplyHigh(keyHash, partitionCount);
     ByteWriter record =
         recordsByDestinationId.computeIfAbsent(
             shardCount + (target.stage() - 1) * partitionCount + partition,
             RowChangeWriter::beginRecord);
     int previousSize = record.size();
-    record.writeUnsigned(target.id());
     writeField(key, record);
-    writeField(values, record);
-    record.writeSigned(weight);
+    Accumulators sums = sumsByCount.computeIfAbsent(target.accumulatorCount(), Accumulators::new);
+    sums.setProducts(row.accumulators(), weight);
+    sums.writeRow(values.array(), 0, values.size(), record);
     sizeBytes += record.size() - previousSize;
     return record.size() - previousSize;
   }
@@ -72,15 +76,6 @@ public final class RowChangeWriter {
     changes.writeRaw(groupChanges, 0, groupChanges.length);
     sizeBytes = 0;
     return changes.toByteArray();
-  }
-
-  private ArrangedRows getCodec(Arrangement target) {
-    ArrangedRows codec = codecsByArrangementId.get(target.id());
-    if (codec == null) {
-      codec = new ArrangedRows(target.fields(), target.keyColumnCount());
-      codecsByArrangementId.put(target.id(), codec);
-    }
-    return codec;
   }
 
   private static ByteWriter beginRecord(int destinationId) {

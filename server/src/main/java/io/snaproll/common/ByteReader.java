@@ -12,6 +12,11 @@ public final class ByteReader {
     this.bytes = bytes;
   }
 
+  public ByteReader(byte[] bytes, int position) {
+    this.bytes = bytes;
+    this.position = position;
+  }
+
   public int readByte() {
     return bytes[position++] & 0xFF;
   }

@@ -1,5 +1,6 @@
 package io.snaproll.dataflow;
 
+import io.snaproll.change.ViewError;
 import io.snaproll.schema.Contribution;
 import io.snaproll.schema.Projection;
 import io.snaproll.schema.View;
@@ -11,6 +12,8 @@ public interface OperatorOutput {
    * the sums of one change can hold. Returns that number, which has the sign of {@code weight}.
    */
   long append(View view, Projection projection, Contribution contribution, long weight);
+
+  void appendViewError(View view, ViewError error, long weight);
 
   void recordInput(int sizeBytes);
 

@@ -2,248 +2,102 @@ package io.snaproll.dataflow;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.snaproll.common.ByteReader;
-import io.snaproll.common.ByteWriter;
+import io.snaproll.change.EncodedRow;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.Deque;
-import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The weighted rows of one key of an arrangement, in the order of their bytes: a search tree whose
- * pages are entries of a {@link PageStore}. A key with few rows is one entry.
+ * The rows of one key of an arrangement, in the order of their values' bytes: a search tree whose
+ * pages are entries of a {@link PageStore}. {@link TreeEditor} changes it, and {@link TreeCursor}
+ * reads it.
  *
- * <p>A row's hash gives its level. The page of a level and a <em>lower bound</em> has the rows of
- * that level between the bound, which is a row of a higher level or none, and the next such row. So
- * the stored bytes are a function of the rows alone, whatever the order and the batches in which
- * they came, and the files of any replica can continue those of another.
+ * <p>Rows that fit two pages are one page of level 0. Otherwise a row's hash gives its level, and
+ * the page of a level and a <em>lower bound</em> has the rows of that level between the bound,
+ * which is a row of a higher level or none, and the next such row. So the stored bytes are a
+ * function of the rows alone, whatever the order and the batches in which they came, and the files
+ * of any replica can continue those of another.
  *
- * <p>The root, which is the highest level's only page, has the key {@link #encodeRootKey}. Another
- * page's key continues that with its level, and with its bound's length and bytes if it has one. A
- * value is the page's level, and each row's length, bytes and weight. An empty page is not stored.
- * One thread uses an instance.
+ * <p>The root is the highest level's only page. Its key is the arrangement's id and the encoded
+ * key. Another page's key continues that with twice its level, plus 1 if the values of its bound
+ * follow. One thread uses an instance, and no other instance of the tree meanwhile.
  */
 final class RowTree {
-  private static final int ROW_OVERHEAD_BYTES = 2;
+  static final int MAX_LEVEL_COUNT = Long.SIZE;
+
+  /** Pages above the leaves seldom change, so they are larger. */
+  private static final int UPPER_PAGE_FACTOR = 4;
+
+  private static final int MAX_RETAINED_ROOT_BYTES = 4096;
   private static final Hasher64 HASHER = Hashing.xxh3_64();
-  private static final Comparator<WeightedRow> ORDER =
-      Comparator.comparing(WeightedRow::row, Arrays::compareUnsigned);
-  private static final byte[] ABSENT = {};
-
-  record WeightedRow(byte[] row, long weight) {}
-
-  private static final class Page {
-    final int level;
-    final List<WeightedRow> rows;
-    final byte[] storedValue;
-
-    Page(int level, List<WeightedRow> rows, byte[] storedValue) {
-      this.level = level;
-      this.rows = rows;
-      this.storedValue = storedValue;
-    }
-  }
-
-  private final PageStore store;
-  private final byte[] rootKey;
-  private final SortedMap<byte[], Page> pagesByKey = new TreeMap<>(Arrays::compareUnsigned);
-  private byte[] rootValue;
-  private int height;
-
-  /** {@code rootValue} is the stored value of {@code rootKey}. */
-  RowTree(PageStore store, byte[] rootKey, byte[] rootValue) {
-    this.store = store;
-    this.rootKey = rootKey;
-    this.rootValue = rootValue;
-  }
-
-  static byte[] encodeRootKey(int arrangementId, byte[] key) {
-    ByteWriter writer = new ByteWriter(key.length + Long.BYTES);
-    writer.writeUnsigned(arrangementId);
-    writer.writeBytes(key);
-    return writer.toByteArray();
-  }
-
-  /** Adds the weights of distinct rows, and stores the pages that change. */
-  void addRows(List<WeightedRow> changes) throws IOException {
-    height = getLevel(rootValue);
-    pagesByKey.put(toPageKey(height, null), new Page(height, decodeRows(rootValue), ABSENT));
-    for (WeightedRow change : changes) {
-      addRow(change);
-    }
-    while (height > 0 && getPage(height, null).rows.isEmpty()) {
-      height--;
-    }
-    Page root = getPage(height, null);
-    rootValue = storeIfChanged(rootKey, encodePage(root), rootValue);
-    root.rows.clear();
-    pagesByKey.forEach((key, page) -> storeIfChanged(key, encodePage(page), page.storedValue));
-    pagesByKey.clear();
-  }
-
-  /** The tree must not change while the cursor is in use. */
-  Cursor openCursor() throws IOException {
-    return new Cursor();
-  }
-
-  private void addRow(WeightedRow change) throws IOException {
-    int rowLevel = computeLevel(change.row());
-    height = Math.max(height, rowLevel);
-    Page page = getPage(height, null);
-    byte[] lowerBound = null;
-    boolean isInserted = false;
-    while (true) {
-      int searchIndex = Collections.binarySearch(page.rows, change, ORDER);
-      int index = searchIndex >= 0 ? searchIndex : -searchIndex - 1;
-      if (page.level == rowLevel) {
-        isInserted = searchIndex < 0;
-        long weight = change.weight() + (isInserted ? 0 : page.rows.remove(index).weight());
-        if (weight != 0) {
-          page.rows.add(index, new WeightedRow(change.row(), weight));
-          if (!isInserted) {
-            return;
-          }
-        }
-      } else if (page.level < rowLevel) {
-        moveFollowingRows(page, index, change.row(), isInserted);
-      }
-      if (page.level == 0) {
-        return;
-      }
-      lowerBound = index > 0 ? page.rows.get(index - 1).row() : lowerBound;
-      page = getPage(page.level - 1, lowerBound);
-    }
-  }
 
   /**
-   * Splits {@code page} at a row that was inserted at a higher level, or appends the page that a
-   * removed row bounded. The rows before {@code index} precede that row.
+   * What all trees of an arrangement have in common.
+   *
+   * @param pageBytes the mean size of a leaf; part of the lake format
+   * @param rowOverheadBytes stands for all of a row but its values
    */
-  private void moveFollowingRows(Page page, int index, byte[] row, boolean isInserted)
-      throws IOException {
-    List<WeightedRow> tail = page.rows.subList(index, page.rows.size());
-    if (isInserted) {
-      pagesByKey.put(
-          toPageKey(page.level, row), new Page(page.level, new ArrayList<>(tail), ABSENT));
-      tail.clear();
-    } else {
-      Page following = getPage(page.level, row);
-      tail.addAll(following.rows);
-      following.rows.clear();
+  record Layout(PageCache pages, int pageBytes, int rowOverheadBytes) {
+    int maxFlatBytes() {
+      return 2 * pageBytes;
     }
+  }
+
+  final Layout layout;
+  final byte[] rootKey;
+  private @Nullable Page root;
+
+  RowTree(Layout layout, byte[] rootKey) {
+    this.layout = layout;
+    this.rootKey = rootKey;
+  }
+
+  /** Saves {@link #getRoot} a read. */
+  void setStoredRoot(byte[] value) {
+    root = Page.ofRoot(rootKey, value);
+  }
+
+  @Nullable Page findLoadedRoot() {
+    return root;
+  }
+
+  Page getRoot() throws IOException {
+    if (root == null) {
+      root = Page.ofRoot(rootKey, layout.pages().store.getValue(rootKey));
+    }
+    return root;
+  }
+
+  /** Frees a root of long rows, so that many trees can be open. */
+  void releaseLargeRoot() {
+    if (root != null && root.getValue().length > MAX_RETAINED_ROOT_BYTES) {
+      layout.pages().flush();
+      root = null;
+    }
+  }
+
+  byte[] createPageKey(int level, @Nullable EncodedRow lowerBound) {
+    int boundBytes = lowerBound == null ? 0 : lowerBound.countValueBytes();
+    byte[] key = Arrays.copyOf(rootKey, rootKey.length + 1 + boundBytes);
+    key[rootKey.length] = (byte) (2 * level + (lowerBound == null ? 0 : 1));
+    if (lowerBound != null) {
+      System.arraycopy(
+          lowerBound.array, lowerBound.valuesOffset, key, rootKey.length + 1, boundBytes);
+    }
+    return key;
   }
 
   /** A long row is more likely to bound a page, so that pages have similar sizes. */
-  private int computeLevel(byte[] row) {
-    long hash = HASHER.hashStream().putBytes(rootKey).putBytes(row).getAsLong() >>> 1;
-    int fanOut = Math.max(2, store.pageBytes() / (row.length + ROW_OVERHEAD_BYTES));
+  int computeLevel(EncodedRow row) {
+    long valuesHash = HASHER.hashBytesToLong(row.array, row.valuesOffset, row.countValueBytes());
+    long hash = HASHER.hashLongLongToLong(HASHER.hashBytesToLong(rootKey), valuesHash) >>> 1;
+    int rowBytes = row.countValueBytes() + layout.rowOverheadBytes();
+    int upperFanOut = Math.max(2, UPPER_PAGE_FACTOR * layout.pageBytes() / rowBytes);
+    long bound = Long.MAX_VALUE / Math.max(2, layout.pageBytes() / rowBytes);
     int level = 0;
-    for (long bound = Long.MAX_VALUE / fanOut; hash < bound; bound /= fanOut) {
+    for (; hash < bound; bound /= upperFanOut) {
       level++;
     }
     return level;
-  }
-
-  private Page getPage(int level, byte @Nullable [] lowerBound) throws IOException {
-    byte[] key = toPageKey(level, lowerBound);
-    Page page = pagesByKey.get(key);
-    if (page == null) {
-      byte[] value = rootValue.length > 0 && level < getLevel(rootValue) ? readValue(key) : ABSENT;
-      page = new Page(level, decodeRows(value), value);
-      pagesByKey.put(key, page);
-    }
-    return page;
-  }
-
-  private byte[] readValue(byte[] key) throws IOException {
-    return store.getAll(List.of(key)).getFirst();
-  }
-
-  private byte[] storeIfChanged(byte[] key, byte[] value, byte[] storedValue) {
-    if (!Arrays.equals(value, storedValue)) {
-      store.put(key, value);
-    }
-    return value;
-  }
-
-  private byte[] toPageKey(int level, byte @Nullable [] lowerBound) {
-    ByteWriter writer = new ByteWriter(rootKey.length + 1);
-    writer.writeRaw(rootKey, 0, rootKey.length);
-    writer.writeByte(level);
-    if (lowerBound != null) {
-      writer.writeBytes(lowerBound);
-    }
-    return writer.toByteArray();
-  }
-
-  private static int getLevel(byte[] value) {
-    return value.length == 0 ? 0 : value[0];
-  }
-
-  private static byte[] encodePage(Page page) {
-    if (page.rows.isEmpty()) {
-      return ABSENT;
-    }
-    ByteWriter writer = new ByteWriter();
-    writer.writeByte(page.level);
-    for (WeightedRow row : page.rows) {
-      writer.writeBytes(row.row());
-      writer.writeSigned(row.weight());
-    }
-    return writer.toByteArray();
-  }
-
-  private static List<WeightedRow> decodeRows(byte[] value) {
-    List<WeightedRow> rows = new ArrayList<>();
-    ByteReader reader = new ByteReader(value);
-    for (reader.skip(Math.min(1, value.length)); reader.hasRemaining(); ) {
-      rows.add(new WeightedRow(reader.readBytes(), reader.readSigned()));
-    }
-    return rows;
-  }
-
-  /** Visits the rows in order, with one page of each level in memory. */
-  final class Cursor {
-    /** The stored pages on the path to the next row, lowest first, each behind its visited rows. */
-    private final Deque<ByteReader> path = new ArrayDeque<>();
-
-    private Cursor() throws IOException {
-      pushPage(rootValue);
-      descendFrom(getLevel(rootValue), null);
-    }
-
-    /** Returns null after the last row. */
-    @Nullable WeightedRow readNextRow() throws IOException {
-      while (!path.isEmpty() && !path.getFirst().hasRemaining()) {
-        path.removeFirst();
-      }
-      if (path.isEmpty()) {
-        return null;
-      }
-      ByteReader page = path.getFirst();
-      WeightedRow row = new WeightedRow(page.readBytes(), page.readSigned());
-      descendFrom(getLevel(page.array()), row.row());
-      return row;
-    }
-
-    private void descendFrom(int parentLevel, byte @Nullable [] lowerBound) throws IOException {
-      for (int level = parentLevel - 1; level >= 0; level--) {
-        pushPage(readValue(toPageKey(level, lowerBound)));
-      }
-    }
-
-    private void pushPage(byte[] value) {
-      if (value.length > 0) {
-        path.addFirst(new ByteReader(value));
-        path.getFirst().skip(1);
-      }
-    }
   }
 }

@@ -1,116 +1,168 @@
 package io.snaproll.dataflow;
 
-import io.snaproll.change.RowChange;
+import io.snaproll.change.Changes;
+import io.snaproll.change.EncodedRow;
+import io.snaproll.common.ByteReader;
+import io.snaproll.schema.Arrangement;
 import io.snaproll.schema.BoundOperator;
+import io.snaproll.schema.SharedFlow;
 import io.snaproll.schema.View;
+import io.snaproll.schema.ViewPlan;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the operators of one stage on one bucket's state. It collects row changes into a batch, and
- * sums the weights of equal rows, so an amendment that leaves the arranged columns alone costs
- * nothing further. The output, and its order, is a function of the sequence of calls to {@link
- * #addChanges} and {@link #closeBatch}. One thread at a time uses it.
+ * applies them arrangement by arrangement. The output, and its order, is a function of the sequence
+ * of calls to {@link #beginSnapshot}, {@link #addChanges} and {@link #closeBatch}. One thread at a
+ * time uses it.
  */
 public final class Stage {
   private static final int CHANGE_OVERHEAD_BYTES = 80;
 
-  private record ViewJoin(View view, BoundOperator join) {}
+  /**
+   * The thresholds of a stage.
+   *
+   * @param pageBytes the mean size of a leaf, on which the stored bytes depend
+   * @param batchBytes the heap of a batch, on which the order of the output depends
+   * @param cacheBytes the heap of the recently used pages, on which nothing depends
+   */
+  public record Sizes(int pageBytes, long batchBytes, long cacheBytes) {}
 
-  private final PageStore store;
-  private final long maxBatchBytes;
-  private final Int2ObjectMap<ViewJoin> joinsByArrangementId = new Int2ObjectOpenHashMap<>();
-  private List<RowChange> openBatch = new ArrayList<>();
-  private long openBatchBytes;
-  private List<RowChange> closedBatch = List.of();
-  private int nextChangeIndex;
-  private @Nullable JoinInput currentInput;
+  private record BudgetId(int leftId, int rightId, long pairBudget) {}
 
-  /** The changes of any other view than {@code views} are dropped. */
-  public Stage(List<View> views, int stage, PageStore store, long maxBatchBytes) {
-    this.maxBatchBytes = maxBatchBytes;
-    this.store = store;
+  private final Sizes sizes;
+  private final PageCache pages;
+  private final TreeEditor editor;
+  private final Int2ObjectMap<ArrangementUpdater> updatersById = new Int2ObjectOpenHashMap<>();
+  private final List<ArrangementUpdater> updaters = new ArrayList<>();
+  private final Map<BudgetId, PairBudget> budgets = new HashMap<>();
+
+  /** The bytes of the batch. */
+  private final List<byte[]> arrays = new ArrayList<>();
+
+  private long batchBytes;
+
+  /** The size of {@link #updaters} while the batch is open. */
+  private int nextUpdaterIndex;
+
+  /** The changes of an arrangement that none of {@code views} reads are dropped. */
+  public Stage(List<View> views, int stage, PageStore store, Sizes sizes) {
+    this.sizes = sizes;
+    pages = new PageCache(store, sizes.cacheBytes());
+    editor = new TreeEditor(pages);
+    Map<ViewPlan.Source, Map<View, BoundOperator>> operatorsBySource = new LinkedHashMap<>();
     for (View view : views) {
-      for (BoundOperator join : view.operators()) {
-        if (join.stage() == stage) {
-          joinsByArrangementId.put(join.inputs().getFirst().id(), new ViewJoin(view, join));
-          joinsByArrangementId.put(join.inputs().getLast().id(), new ViewJoin(view, join));
+      for (BoundOperator operator : view.operators()) {
+        if (operator.stage() == stage) {
+          operatorsBySource
+              .computeIfAbsent(operator.source(), _ -> new LinkedHashMap<>())
+              .put(view, operator);
         }
       }
     }
+    operatorsBySource.values().forEach(this::addOperator);
+    nextUpdaterIndex = updaters.size();
+  }
+
+  public void beginSnapshot() {
+    budgets.values().forEach(PairBudget::beginSnapshot);
   }
 
   /** Adds the records of {@code destinationId}. {@link #resume} must have returned true. */
   public void addChanges(byte[] changes, int destinationId) {
-    RowChange.readAll(changes, destinationId, this::addChange);
-    if (openBatchBytes >= maxBatchBytes) {
+    Changes.forEachRowRecord(changes, destinationId, this::addRecord);
+    if (batchBytes >= sizes.batchBytes()) {
       closeBatch();
     }
   }
 
   /** Hands the changes so far to {@link #resume}, which must have returned true. */
   public void closeBatch() {
-    closedBatch = sumWeights(openBatch);
-    nextChangeIndex = 0;
-    openBatch = new ArrayList<>();
-    openBatchBytes = 0;
+    nextUpdaterIndex = 0;
+    batchBytes = 0;
   }
 
   /**
    * Continues the closed batch until {@link OperatorOutput#shouldYield}, and returns whether it has
-   * finished.
+   * finished. The store then has every change.
    */
   public boolean resume(OperatorOutput output) throws IOException {
-    while (currentInput != null || nextChangeIndex < closedBatch.size()) {
-      if (currentInput == null) {
-        currentInput = openNextInput();
-      }
-      if (!currentInput.resume(output)) {
+    while (nextUpdaterIndex < updaters.size()) {
+      if (!updaters.get(nextUpdaterIndex).resume(output)) {
         return false;
       }
-      currentInput = null;
+      if (++nextUpdaterIndex == updaters.size()) {
+        arrays.clear();
+      }
     }
-    closedBatch = List.of();
     return true;
   }
 
-  private void addChange(RowChange change) {
-    if (joinsByArrangementId.containsKey(change.arrangementId())) {
-      openBatch.add(change);
-      openBatchBytes += CHANGE_OVERHEAD_BYTES + change.key().length + change.values().length;
+  /** Each view has compiled the operator with its own flows. */
+  private void addOperator(Map<View, BoundOperator> operatorsByView) {
+    List<View> views = List.copyOf(operatorsByView.keySet());
+    BoundOperator operator = operatorsByView.values().iterator().next();
+    OperatorRows rows =
+        new OperatorRows(
+            operator,
+            views,
+            SharedFlow.listDistinct(
+                views, view -> operatorsByView.getOrDefault(view, operator).flows()));
+    ArrangementUpdater first = getUpdater(operator.inputs().getFirst());
+    if (operator.source() instanceof ViewPlan.Join join) {
+      ArrangementUpdater second = getUpdater(operator.inputs().getLast());
+      PairBudget budget = findBudget(join, views);
+      first.addJoin(rows, 0, second, budget);
+      second.addJoin(rows, 1, first, budget);
+    } else {
+      first.addUnaryOperator(rows);
     }
   }
 
-  private JoinInput openNextInput() {
-    int startIndex = nextChangeIndex;
-    int arrangementId = closedBatch.get(startIndex).arrangementId();
-    while (nextChangeIndex < closedBatch.size()
-        && closedBatch.get(nextChangeIndex).arrangementId() == arrangementId) {
-      nextChangeIndex++;
-    }
-    ViewJoin target = joinsByArrangementId.get(arrangementId);
-    return new JoinInput(
-        target.view(), target.join(), store, closedBatch.subList(startIndex, nextChangeIndex));
+  private ArrangementUpdater getUpdater(Arrangement arrangement) {
+    return updatersById.computeIfAbsent(
+        arrangement.id(),
+        _ -> {
+          updaters.add(new ArrangementUpdater(arrangement, pages, editor, sizes.pageBytes()));
+          return updaters.getLast();
+        });
   }
 
-  /** Sorts {@code changes}, and returns one for each row whose weights do not cancel. */
-  private static List<RowChange> sumWeights(List<RowChange> changes) {
-    changes.sort(RowChange.ORDER);
-    List<RowChange> sums = new ArrayList<>(changes.size());
-    for (RowChange change : changes) {
-      if (sums.isEmpty() || RowChange.ORDER.compare(sums.getLast(), change) != 0) {
-        sums.add(change);
-        continue;
-      }
-      long weight = sums.removeLast().weight() + change.weight();
-      if (weight != 0) {
-        sums.add(new RowChange(change.arrangementId(), change.key(), change.values(), weight));
+  private @Nullable PairBudget findBudget(ViewPlan.Join join, List<View> views) {
+    if (join.pairBudget() == 0) {
+      return null;
+    }
+    PairBudget budget =
+        budgets.computeIfAbsent(
+            new BudgetId(join.leftId(), join.rightId(), join.pairBudget()),
+            _ -> new PairBudget(pages.store, join));
+    budget.addViews(views);
+    return budget;
+  }
+
+  private void addRecord(byte[] record) {
+    long previousBytes = batchBytes;
+    for (ByteReader reader = new ByteReader(record); reader.hasRemaining(); ) {
+      int rowOffset = reader.readUnsignedInt() + reader.position();
+      int keyOffset = reader.position();
+      ArrangementUpdater updater = updatersById.get(reader.readUnsignedInt());
+      reader.seek(new EncodedRow(record, rowOffset).end);
+      if (updater != null) {
+        updater.getBatch(arrays).addChange(arrays.size(), keyOffset, rowOffset);
+        batchBytes += CHANGE_OVERHEAD_BYTES;
       }
     }
-    return sums;
+    if (batchBytes > previousBytes) {
+      arrays.add(record);
+      batchBytes += record.length;
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.snaproll.merge;
 
 import io.snaproll.change.ChangeWriter;
 import io.snaproll.change.RowChangeWriter;
+import io.snaproll.change.ViewError;
 import io.snaproll.dataflow.OperatorOutput;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
@@ -91,11 +92,22 @@ final class ChunkWriter implements OperatorOutput {
       }
       recordInput(changes.append(view, contribution, weight < 0));
     }
+    finishFullChunk();
+    return appendedWeight;
+  }
+
+  @Override
+  public void appendViewError(View view, ViewError error, long weight) {
+    recordInput(TYPICAL_CHANGE_BYTES);
+    changes.appendViewError(view, error, weight);
+    finishFullChunk();
+  }
+
+  private void finishFullChunk() {
     long incompressibleBytes = changes.getKeyBytes() + rowChanges.getSizeBytes();
     if (changes.getSumBytes() + KEY_WEIGHT * incompressibleBytes >= maxSumBytes) {
       finishChunk(false);
     }
-    return appendedWeight;
   }
 
   void cutChunk() {

@@ -103,6 +103,7 @@ final class OperatorMerger implements Merger {
     if (!isWithinSnapshot) {
       isWithinSnapshot = true;
       backfills.beginSnapshot(input.snapshotId());
+      operators.beginSnapshot();
       writer.beginSnapshot(
           (stageNumber + 1) * lake.config().bucketCount(),
           true,
@@ -137,8 +138,11 @@ final class OperatorMerger implements Merger {
           new Stage(
               schema.views().stream().filter(view -> !erasedViews.contains(schema, view)).toList(),
               stageNumber,
-              new OperatorPages(entries, lake.thresholds().pageBytes()),
-              lake.thresholds().batchBytes());
+              new OperatorPages(entries),
+              new Stage.Sizes(
+                  lake.thresholds().pageBytes(),
+                  lake.thresholds().batchBytes(),
+                  BufferLimits.of(environment, lake).replicaBytes() / 2));
     }
     return stage;
   }

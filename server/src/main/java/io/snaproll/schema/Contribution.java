@@ -45,6 +45,11 @@ public final class Contribution {
     return nulls[dimensionIndex];
   }
 
+  /** Returns whether a dimension that {@link #isNull} is an error value instead. */
+  public boolean isError(int dimensionIndex) {
+    return longs[dimensionIndex] != 0;
+  }
+
   /** Returns the value of a dimension that is not a VARCHAR; 0 if it is NULL. */
   public long getLong(int dimensionIndex) {
     return longs[dimensionIndex];
@@ -85,10 +90,7 @@ public final class Contribution {
    * @throws ArithmeticException if the text exceeds that share
    */
   public void checkTextSize(View view) {
-    long textBytes = 0;
-    for (byte[] text : bytes) {
-      textBytes += text.length;
-    }
+    long textBytes = countTextBytes();
     int shareCount = view.countTextShares();
     if (textBytes * shareCount > MAX_TEXT_BYTES) {
       throw new ArithmeticException(
@@ -100,16 +102,34 @@ public final class Contribution {
     }
   }
 
+  boolean exceedsTextLimit() {
+    return countTextBytes() > MAX_TEXT_BYTES;
+  }
+
+  private long countTextBytes() {
+    long textBytes = 0;
+    for (byte[] text : bytes) {
+      textBytes += text.length;
+    }
+    return textBytes;
+  }
+
   /** Drops the references to the last row's texts, which no memory pool counts. */
   public void releaseTexts() {
     Arrays.fill(bytes, EMPTY);
     register.bytes = EMPTY;
   }
 
+  void setError(int dimensionIndex) {
+    setDimension(dimensionIndex, false);
+    longs[dimensionIndex] = 1;
+  }
+
   void setDimension(int dimensionIndex, boolean present) {
     nulls[dimensionIndex] = !present;
     if (varchars[dimensionIndex]) {
       bytes[dimensionIndex] = present ? register.bytes : EMPTY;
+      longs[dimensionIndex] = 0;
     } else {
       longs[dimensionIndex] = present ? register.number : 0;
     }

@@ -248,8 +248,10 @@ final class PlanBinder {
   private Input getOrderedInput(int id) {
     Arrangement arrangement = getInput(id).arrangement();
     checkArgument(
-        !arrangement.isGrouped() && arrangement.fields().size() == arrangement.keyColumnCount() + 1,
-        "arrangement id=%s must be plain, with one field outside its key",
+        !arrangement.isGrouped()
+            && arrangement.fields().size() == arrangement.keyColumnCount() + 1
+            && !arrangement.fields().getLast().type().isVarchar(),
+        "arrangement id=%s must be plain, with one field outside its key, which is not text",
         id);
     return getInput(id);
   }

@@ -1,5 +1,6 @@
 package io.snaproll.schema;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,13 @@ import org.jspecify.annotations.Nullable;
  * reached: a group of the view, or a row of an {@link Arrangement}. Immutable and thread-safe.
  */
 public final class Projection {
+  /** What becomes of a row. {@link #FAILED} is an error of the whole view. */
+  public enum Outcome {
+    ACCEPTED,
+    DROPPED,
+    FAILED
+  }
+
   /** An arrangement, and the index of a projection among its flows. */
   record Target(Arrangement arrangement, int flowIndex) {}
 
@@ -58,7 +66,7 @@ public final class Projection {
     return target == null ? 0 : target.flowIndex();
   }
 
-  boolean readsColumn(int columnIndex) {
+  public boolean readsColumn(int columnIndex) {
     return readColumnIndexes.contains(columnIndex);
   }
 
@@ -88,5 +96,49 @@ public final class Projection {
           accumulatorEvaluators[i].evaluate(rows, rowIndex, register) ? register.number : 0;
     }
     return true;
+  }
+
+  /** Like {@link #evaluate}, for a row of an operator. {@link ViewPlan} has the rules of errors. */
+  public Outcome evaluateWithErrors(RowBatch rows, int rowIndex, Contribution result) {
+    Outcome outcome;
+    try {
+      outcome = evaluate(rows, rowIndex, result) ? Outcome.ACCEPTED : Outcome.DROPPED;
+    } catch (ArithmeticException _) {
+      outcome = evaluateFailingRow(rows, rowIndex, result);
+    }
+    return outcome == Outcome.ACCEPTED && result.exceedsTextLimit() ? Outcome.FAILED : outcome;
+  }
+
+  public Outcome evaluateFilter(RowBatch rows, int rowIndex, Contribution result) {
+    try {
+      return filter.evaluate(rows, rowIndex, result.register) && result.register.number != 0
+          ? Outcome.ACCEPTED
+          : Outcome.DROPPED;
+    } catch (ArithmeticException _) {
+      return Outcome.FAILED;
+    }
+  }
+
+  private Outcome evaluateFailingRow(RowBatch rows, int rowIndex, Contribution result) {
+    Arrangement arrangement = findTarget();
+    if (arrangement != null && evaluateFilter(rows, rowIndex, result) == Outcome.FAILED) {
+      return Outcome.FAILED;
+    }
+    for (int i = 0; i < columnEvaluators.length; i++) {
+      try {
+        result.setDimension(i, columnEvaluators[i].evaluate(rows, rowIndex, result.register));
+      } catch (ArithmeticException _) {
+        if (arrangement == null || arrangement.isGrouped() || i < arrangement.keyColumnCount()) {
+          return Outcome.FAILED;
+        }
+        result.setError(i);
+      }
+    }
+    // The last accumulator is the error count, or the weight of a plain arrangement.
+    long[] accumulators = result.accumulators();
+    Arrays.fill(accumulators, 0);
+    accumulators[0] = 1;
+    accumulators[accumulators.length - 1] = 1;
+    return Outcome.ACCEPTED;
   }
 }

@@ -22,6 +22,7 @@ public final class RowBatch {
   private static final int DEFAULT_CAPACITY = 16 - HEADER_WORD_COUNT;
   private static final int ARRAY_OVERHEAD_BYTES = 16;
   private static final byte[] EMPTY = new byte[0];
+  private static final byte[] ERROR_TEXT = {1};
 
   private final Table table;
   private final boolean[] varchars;
@@ -31,6 +32,7 @@ public final class RowBatch {
   private final boolean[][] nulls;
   private boolean[] deleted = new boolean[0];
   private int rowCount;
+  private boolean hasErrors;
 
   public RowBatch(Table table) {
     this(table, DEFAULT_CAPACITY);
@@ -145,8 +147,31 @@ public final class RowBatch {
         && IntStream.range(start, end).anyMatch(rowIndex -> !isNull(columnIndex, rowIndex));
   }
 
+  /** Throws ArithmeticException for an error value, so that an expression that reads one fails. */
   public boolean isNull(int columnIndex, int rowIndex) {
-    return nulls[columnIndex][rowIndex];
+    boolean isNull = nulls[columnIndex][rowIndex];
+    if (isNull && hasErrors && isError(columnIndex, rowIndex)) {
+      throw new ArithmeticException("an earlier step of the view overflowed");
+    }
+    return isNull;
+  }
+
+  /** Stores an error value, which only the rows of operators have, and which is never copied. */
+  public void setError(int columnIndex, int rowIndex) {
+    hasErrors = true;
+    nulls[columnIndex][rowIndex] = true;
+    if (varchars[columnIndex]) {
+      bytes[columnIndex][rowIndex] = ERROR_TEXT;
+    } else {
+      longs[columnIndex][rowIndex] = 1;
+    }
+  }
+
+  /** An error value is a NULL whose content is not empty or 0. */
+  private boolean isError(int columnIndex, int rowIndex) {
+    return varchars[columnIndex]
+        ? getBytes(columnIndex, rowIndex).length > 0
+        : getLong(columnIndex, rowIndex) != 0;
   }
 
   /** Returns the value of a column that is not a VARCHAR; 0 if it is NULL. */

@@ -2,115 +2,131 @@ package io.snaproll.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.snaproll.dataflow.RowTree.WeightedRow;
+import io.snaproll.change.EncodedRow;
+import io.snaproll.common.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Random;
-import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RowTreeTest {
   private static final HexFormat HEX = HexFormat.of();
-  private static final byte[] ROOT_KEY = RowTree.encodeRootKey(1, new byte[] {7});
 
-  private static final class MemoryStore implements PageStore {
-    final Map<String, String> pages = new TreeMap<>();
-    long readCount;
+  private static final class Fixture {
+    final MemoryPages store = new MemoryPages(1024);
+    final PageCache pages;
+    final TreeEditor editor;
+    final RowTree.Layout layout;
+    RowTree tree;
 
-    @Override
-    public List<byte[]> getAll(List<byte[]> keys) {
-      readCount += keys.size();
-      return keys.stream()
-          .map(key -> HEX.parseHex(pages.getOrDefault(HEX.formatHex(key), "")))
-          .toList();
+    Fixture(int pageBytes, long cacheBytes) {
+      pages = new PageCache(store, cacheBytes);
+      editor = new TreeEditor(pages);
+      layout = new RowTree.Layout(pages, pageBytes, 1);
+      tree = new RowTree(layout, new byte[] {1, 7});
     }
 
-    @Override
-    public void put(byte[] key, byte[] value) {
-      pages.put(HEX.formatHex(key), HEX.formatHex(value));
-      pages.remove(HEX.formatHex(key), "");
+    void toggleRow(String values) throws IOException {
+      EncodedRow row = encodeRow(values);
+      if (editor.seekRow(tree, row) == null) {
+        editor.putRow(tree, row);
+      } else {
+        editor.removeRow(tree, row);
+      }
+      pages.flushIfFull();
     }
 
-    @Override
-    public int pageBytes() {
-      return 512;
+    void reopenTree() {
+      pages.flush();
+      tree = new RowTree(layout, tree.rootKey);
     }
 
-    RowTree openTree() {
-      return new RowTree(this, ROOT_KEY, getAll(List.of(ROOT_KEY)).getFirst());
-    }
-
-    void addRows(Map<String, Long> weightsByRow) throws IOException {
-      List<WeightedRow> rows = new ArrayList<>();
-      weightsByRow.forEach((row, weight) -> rows.add(new WeightedRow(HEX.parseHex(row), weight)));
-      openTree().addRows(rows);
-    }
-
-    List<Map.Entry<String, Long>> listRows() throws IOException {
-      List<Map.Entry<String, Long>> rows = new ArrayList<>();
-      RowTree.Cursor cursor = openTree().openCursor();
-      for (WeightedRow row; (row = cursor.readNextRow()) != null; ) {
-        rows.add(Map.entry(HEX.formatHex(row.row()), row.weight()));
+    List<String> listRows() throws IOException {
+      List<String> rows = new ArrayList<>();
+      TreeCursor cursor = new TreeCursor(tree);
+      for (EncodedRow row; (row = cursor.readNextRow()) != null; ) {
+        rows.add(formatRow(row));
       }
       return rows;
     }
   }
 
-  /** Long rows give a tree of many levels with few rows. */
+  private static EncodedRow encodeRow(String values) {
+    ByteWriter writer = new ByteWriter();
+    writer.writeUnsigned(values.length());
+    writer.writeRaw(HEX.parseHex(values), 0, values.length() / 2);
+    return new EncodedRow(writer.toByteArray(), 0);
+  }
+
+  private static @Nullable String formatRow(@Nullable EncodedRow row) {
+    return row == null ? null : HEX.formatHex(row.array, row.valuesOffset, row.valuesEnd);
+  }
+
+  /** Long rows and small pages give a tree of many levels with few rows. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 3, 40, 300})
-  void storesTheSameBytesForTheSameRowsInAnyOrder(int maxRowLength) throws IOException {
+  @CsvSource({"0, 1", "1, 1", "1, 16", "3, 16", "3, 512", "40, 128", "300, 512"})
+  void storesTheSameBytesForTheSameRowsInAnyOrder(int maxRowLength, int pageBytes)
+      throws IOException {
     Random random = new Random(maxRowLength);
-    MemoryStore store = new MemoryStore();
-    NavigableMap<String, Long> expected = new TreeMap<>();
-    for (int round = 0; round < 120; round++) {
-      Map<String, Long> changes = new TreeMap<>();
-      for (int count = random.nextInt(30); count >= 0; count--) {
-        byte[] row = new byte[random.nextInt(maxRowLength + 1)];
-        random.nextBytes(row);
-        Map.Entry<String, Long> stored = expected.ceilingEntry(HEX.formatHex(row));
-        if (stored != null && random.nextInt(100) < (round < 60 ? 25 : 90)) {
-          changes.put(stored.getKey(), random.nextInt(4) == 0 ? 1 : -stored.getValue());
-        } else {
-          changes.put(HEX.formatHex(row), random.nextLong(1, 4));
+    Fixture fixture = new Fixture(pageBytes, 3_000);
+    NavigableSet<String> expected = new TreeSet<>();
+    for (int round = 0; round < 200; round++) {
+      for (int count = random.nextInt(20); count >= 0; count--) {
+        byte[] values = new byte[random.nextInt(maxRowLength + 1)];
+        random.nextBytes(values);
+        String stored = expected.ceiling(HEX.formatHex(values));
+        boolean removes = stored != null && random.nextInt(100) < (round % 100 < 40 ? 25 : 95);
+        String row = stored != null && removes ? stored : HEX.formatHex(values);
+        var _ = fixture.editor.seekRow(fixture.tree, encodeRow(row));
+        assertThat(formatRow(fixture.editor.findPredecessor())).isEqualTo(expected.lower(row));
+        assertThat(formatRow(fixture.editor.findSuccessor(fixture.tree, encodeRow(row))))
+            .isEqualTo(expected.higher(row));
+        fixture.toggleRow(row);
+        if (!expected.remove(row)) {
+          expected.add(row);
         }
       }
-      store.addRows(changes);
-      changes.forEach((row, weight) -> expected.merge(row, weight, Long::sum));
-      expected.values().removeIf(weight -> weight == 0);
+      fixture.reopenTree();
 
-      assertThat(store.listRows()).isEqualTo(List.copyOf(expected.entrySet()));
-      MemoryStore rebuilt = new MemoryStore();
-      rebuilt.addRows(expected.descendingMap());
-      assertThat(store.pages).isEqualTo(rebuilt.pages);
+      assertThat(fixture.listRows()).isEqualTo(List.copyOf(expected));
+      Fixture rebuilt = new Fixture(pageBytes, 1 << 20);
+      for (String row : expected.descendingSet()) {
+        rebuilt.toggleRow(row);
+      }
+      rebuilt.reopenTree();
+      assertThat(fixture.store.valuesByKey).isEqualTo(rebuilt.store.valuesByKey);
     }
 
-    expected.replaceAll((_, weight) -> -weight);
-    store.addRows(expected);
-    assertThat(store.pages).isEmpty();
+    for (String row : expected) {
+      fixture.toggleRow(row);
+    }
+    fixture.reopenTree();
+    assertThat(fixture.store.valuesByKey).isEmpty();
   }
 
   @Test
   void readsFewSmallPagesToChangeOneOfManyRows() throws IOException {
-    MemoryStore store = new MemoryStore();
-    Map<String, Long> rows = new TreeMap<>();
+    Fixture loader = new Fixture(512, 1 << 20);
     for (long i = 0; i < 200_000; i++) {
-      rows.put(HEX.toHexDigits(2 * i), 1L);
+      loader.toggleRow(HEX.toHexDigits(2 * i));
     }
-    store.addRows(rows);
+    loader.reopenTree();
+    Fixture uncached = new Fixture(512, 0);
+    uncached.store.valuesByKey.putAll(loader.store.valuesByKey);
 
-    store.readCount = 0;
     for (long i = 0; i < 1_000; i++) {
-      store.addRows(Map.of(HEX.toHexDigits(400 * i + 1), 1L));
+      uncached.toggleRow(HEX.toHexDigits(400 * i + 1));
+      uncached.reopenTree();
     }
 
-    assertThat(store.readCount).isLessThan(6_000);
-    assertThat(store.pages.values()).allMatch(page -> page.length() / 2 < 10_000);
+    assertThat(uncached.store.readCount).isLessThan(6_000);
+    assertThat(uncached.store.valuesByKey.values()).allMatch(page -> page.length() / 2 < 10_000);
   }
 }

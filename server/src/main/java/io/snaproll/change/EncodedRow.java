@@ -1,0 +1,81 @@
+package io.snaproll.change;
+
+import io.snaproll.common.ByteReader;
+import java.util.Arrays;
+
+/**
+ * A row of an arrangement without its key, or a change of one, in an array that never changes. It
+ * has, in variable-length integers:
+ *
+ * <ol>
+ *   <li>twice the length of the values, plus 1 unless the accumulators are a weight of 1;
+ *   <li>the {@link ArrangedValues} of the fields outside the key;
+ *   <li>in that case, the length of the {@link Accumulators}, and their bytes.
+ * </ol>
+ */
+public final class EncodedRow {
+  public final byte[] array;
+  public final int offset;
+  public final int valuesOffset;
+  public final int valuesEnd;
+  public final int end;
+
+  public EncodedRow(byte[] array, int offset) {
+    ByteReader reader = new ByteReader(array, offset);
+    int header = reader.readUnsignedInt();
+    this.array = array;
+    this.offset = offset;
+    valuesOffset = reader.position();
+    valuesEnd = valuesOffset + (header >>> 1);
+    reader.seek(valuesEnd);
+    end = (header & 1) == 0 ? valuesEnd : reader.readUnsignedInt() + reader.position();
+  }
+
+  /** Returns a row with these encoded values and a weight of 1. They have under 64 bytes. */
+  public static EncodedRow ofValues(byte... values) {
+    byte[] array = new byte[1 + values.length];
+    array[0] = (byte) (2 * values.length);
+    System.arraycopy(values, 0, array, 1, values.length);
+    return new EncodedRow(array, 0);
+  }
+
+  public int countBytes() {
+    return end - offset;
+  }
+
+  public int countValueBytes() {
+    return valuesEnd - valuesOffset;
+  }
+
+  /** Returns the only accumulator of a plain arrangement's row. */
+  public long readWeight() {
+    return valuesEnd == end ? 1 : new ByteReader(array, valuesEnd + 1).readSigned();
+  }
+
+  /** Returns whether accumulator 0 is 0, which it can be for a while within a snapshot. */
+  public boolean hasZeroCount() {
+    if (valuesEnd == end) {
+      return false;
+    }
+    ByteReader reader = new ByteReader(array, valuesEnd);
+    var _ = reader.readUnsigned();
+    return reader.readByte() == 0;
+  }
+
+  public int compareValues(EncodedRow other) {
+    int length = Math.min(countValueBytes(), other.countValueBytes());
+    // Most rows differ within a few bytes, where a loop is faster than a vectorized comparison.
+    for (int i = 0; i < length; i++) {
+      int order = (array[valuesOffset + i] & 0xFF) - (other.array[other.valuesOffset + i] & 0xFF);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return countValueBytes() - other.countValueBytes();
+  }
+
+  /** Returns this row in an array of its own, which retains no page. */
+  public EncodedRow copyRow() {
+    return new EncodedRow(Arrays.copyOfRange(array, offset, end), 0);
+  }
+}
