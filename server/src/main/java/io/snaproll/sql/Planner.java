@@ -55,7 +55,7 @@ final class Planner {
       var _ = planner.createPushdown(view);
     }
     Projection projection =
-        Projection.compile(Lists.transform(select.outputs(), Planner::removeSums), compiler);
+        Projection.compile(Lists.transform(select.outputs(), Planner::removeAggregates), compiler);
     // In WHERE, the dimension's type rules out PostgreSQL's reading of such an operand.
     requireTile(typesByWhere || !compiler.hasUntypedTimeOperand());
     Pushdown pushdown = view == null ? null : planner.createPushdown(view);
@@ -142,6 +142,10 @@ final class Planner {
       requireTile(
           view.isMeasure(call.getOperand(0), Measure.Rule.SUM)
               || isLinear(call.getOperand(0), view));
+    } else if (call.operator() == Operator.MIN) {
+      requireTile(view.isMeasure(call.getOperand(0), Measure.Rule.MINIMUM));
+    } else if (call.operator() == Operator.MAX) {
+      requireTile(view.isMeasure(call.getOperand(0), Measure.Rule.MAXIMUM));
     } else {
       call.operands().forEach(operand -> checkGrouped(operand, view));
     }
@@ -169,7 +173,7 @@ final class Planner {
     Set<Slot> orderedSlots = new HashSet<>();
     List<ShapeSpec.Order> order = new ArrayList<>();
     for (OrderItem item : select.orderBy()) {
-      if (!(removeSums(item.expression()) instanceof Slot slot)
+      if (!(removeAggregates(item.expression()) instanceof Slot slot)
           || (item.nullsFirst() && view.isNullable(slot.index()))) {
         throw createNoTileError();
       }
@@ -185,9 +189,9 @@ final class Planner {
     return compiler.compileAs(requireNonNullElse(count, new NullLiteral()), SqlType.BIGINT);
   }
 
-  /** Rewrites an expression over groups for rows that the query path has summed. */
-  private static Expression removeSums(Expression expression) {
+  /** Rewrites an expression over groups for rows that the query path has combined. */
+  private static Expression removeAggregates(Expression expression) {
     return expression.replace(
-        node -> node.isCallOf(Operator.SUM) ? ((Call) node).getOperand(0) : null);
+        node -> ResolvedSelect.isAggregate(node) ? ((Call) node).getOperand(0) : null);
   }
 }

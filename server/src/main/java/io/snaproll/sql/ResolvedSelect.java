@@ -79,8 +79,11 @@ record ResolvedSelect(
     return resolved;
   }
 
-  private static boolean isAggregate(Expression expression) {
-    return expression.isCallOf(Operator.SUM);
+  /** Returns whether it is an aggregate that the query path may compute; no tile has another. */
+  static boolean isAggregate(Expression expression) {
+    return expression.isCallOf(Operator.SUM)
+        || expression.isCallOf(Operator.MIN)
+        || expression.isCallOf(Operator.MAX);
   }
 
   /** Returns the expressions that are evaluated after grouping. */

@@ -56,6 +56,11 @@ class PlannerTest {
           unit, SUM(total) FROM v0 GROUP BY 1 => group_by=unit&measures=n,total
           seller FROM v0 WHERE unit = 'USD' GROUP BY 1 => group_by=seller&measures=n,total&unit=USD
           mean, labels FROM v0 ORDER BY mean LIMIT 3 => group_by=seller,day,unit&order_by=mean&limit=3
+          MAX(max_amount) - MIN(min_amount) FROM v0 GROUP BY unit => group_by=unit&measures=n,total,max_amount,min_amount
+          unit FROM v0 GROUP BY 1 ORDER BY MAX(last_at) => group_by=unit&order_by=last_at&measures=n,total,last_at
+          MAX(max_amount + 1) FROM v0 GROUP BY unit => engine
+          MAX(max_amount) FILTER (WHERE seller = 1) FROM v0 GROUP BY unit => engine
+          MAX(max_amount), seller FROM v0 GROUP BY unit => engine
           SUM(max_amount) FROM v0 GROUP BY unit => engine
           SUM(mean) FROM v0 GROUP BY unit => engine
           AVG(mean) FROM v0 GROUP BY unit => engine
