@@ -1,12 +1,15 @@
 package io.snaproll.schema;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import java.lang.ref.SoftReference;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Schema {
   private record CompiledViews(
-      List<View> all, List<View> granted, ListMultimap<Integer, View> byTableId) {}
+      List<View> all, ImmutableMap<View, Grant> grants, ListMultimap<Integer, View> byTableId) {}
 
   /** The arrangements of the views that are not dropped, and bounds that include dropped ones. */
   public record Dataflow(Set<Integer> arrangementIds, int nextArrangementId, int stageCount) {
@@ -38,7 +41,7 @@ public final class Schema {
   private final List<Table> declaredTables;
 
   private final List<DeclaredView> declaredViews;
-  private final Set<DeclaredView> declaredSellerViews;
+  private final Map<DeclaredView, Grant> declaredGrants;
   private final List<SourceDeclaration> sources;
   private final int nextViewId;
   private final Map<String, ZoneDefinition> zones;
@@ -50,7 +53,7 @@ public final class Schema {
       int version,
       List<Table> tables,
       List<DeclaredView> views,
-      Set<DeclaredView> sellerViews,
+      Map<DeclaredView, Grant> grants,
       List<SourceDeclaration> sources,
       int nextViewId,
       Dataflow dataflow,
@@ -63,16 +66,16 @@ public final class Schema {
     zoneDatabase = zones.findDatabase();
     declaredTables = List.copyOf(tables);
     declaredViews = List.copyOf(views);
-    declaredSellerViews = Set.copyOf(sellerViews);
+    declaredGrants = Map.copyOf(grants);
   }
 
-  private Schema(Schema other, Set<DeclaredView> sellerViews) {
+  private Schema(Schema other, Map<DeclaredView, Grant> grants) {
     version = other.version;
     sources = other.sources;
     dataflow = other.dataflow;
     declaredTables = other.declaredTables;
     declaredViews = other.declaredViews;
-    declaredSellerViews = Set.copyOf(sellerViews);
+    declaredGrants = Map.copyOf(grants);
     nextViewId = other.nextViewId;
     zones = other.zones;
     zoneDatabase = other.zoneDatabase;
@@ -118,11 +121,11 @@ public final class Schema {
 
   /** Returns those of {@link #views} that are granted to the role seller. */
   public List<View> sellerViews() {
-    return getViews().granted();
+    return getViews().grants().keySet().asList();
   }
 
-  public boolean isGrantedToSellers(View view) {
-    return sellerViews().contains(view);
+  public Grant getGrant(View view) {
+    return Objects.requireNonNullElse(getViews().grants().get(view), Grant.NONE);
   }
 
   public Optional<Table> findTable(String name) {
@@ -160,20 +163,23 @@ public final class Schema {
 
   /**
    * Returns this version with the grant that each view has in the last of {@code versions} that has
-   * the view. A dropped view keeps it only while a view of its name is granted.
+   * the view. A dropped view keeps it only as far as a view of its name has it.
    */
   public Schema withLastGrants(List<Schema> versions) {
-    Set<DeclaredView> granted = new HashSet<>();
+    Map<DeclaredView, Grant> granted = new HashMap<>();
     for (Schema schema : versions) {
       schema.declaredViews.forEach(granted::remove);
-      granted.addAll(schema.declaredSellerViews);
+      granted.putAll(schema.declaredGrants);
     }
-    List<String> grantedNames =
-        versions.getLast().declaredViews.stream()
-            .filter(granted::contains)
-            .map(DeclaredView::name)
-            .toList();
-    granted.removeIf(view -> !grantedNames.contains(view.name()));
+    Map<String, Grant> lastGrantsByName = new HashMap<>();
+    versions
+        .getLast()
+        .declaredGrants
+        .forEach((view, grant) -> lastGrantsByName.put(view.name(), grant));
+    granted.replaceAll(
+        (view, grant) ->
+            Comparators.min(grant, lastGrantsByName.getOrDefault(view.name(), Grant.NONE)));
+    granted.values().removeIf(Grant.NONE::equals);
     return new Schema(this, granted);
   }
 
@@ -185,8 +191,8 @@ public final class Schema {
     return declaredViews;
   }
 
-  Set<DeclaredView> declaredSellerViews() {
-    return declaredSellerViews;
+  Map<DeclaredView, Grant> declaredGrants() {
+    return declaredGrants;
   }
 
   /** Lets the collector free the compiled views, except those that a later version has. */
@@ -215,9 +221,8 @@ public final class Schema {
     return new CompiledViews(
         all,
         declaredViews.stream()
-            .filter(declaredSellerViews::contains)
-            .map(DeclaredView::compileView)
-            .toList(),
+            .filter(declaredGrants::containsKey)
+            .collect(ImmutableMap.toImmutableMap(DeclaredView::compileView, declaredGrants::get)),
         byTableId.build());
   }
 }

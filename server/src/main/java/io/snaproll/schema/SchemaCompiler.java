@@ -1,15 +1,12 @@
 package io.snaproll.schema;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import io.snaproll.schema.syntax.Lexer;
 import io.snaproll.schema.syntax.StatementText;
 import io.snaproll.schema.syntax.SyntaxException;
-import io.snaproll.schema.syntax.Token;
 import io.snaproll.schema.syntax.TokenReader;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,9 +35,7 @@ final class SchemaCompiler {
   private final List<Table> tables = new ArrayList<>();
   private final List<DeclaredView> views = new ArrayList<>();
 
-  /** Holds instances, not names, so a view that takes a dropped view's name has no grant. */
-  private final Set<DeclaredView> sellerViews = new HashSet<>();
-
+  private final GrantCompiler grants;
   private final SourceCompiler sources;
   private final ZoneResolver zones;
 
@@ -68,11 +63,15 @@ final class SchemaCompiler {
     this.zones = zones;
     sources =
         new SourceCompiler(version, base == null ? List.of() : base.sources(), this::getTable);
+    grants =
+        new GrantCompiler(
+            base == null ? Map.of() : base.declaredGrants(),
+            tables,
+            this::getView,
+            origin == Origin.USER);
     if (base != null) {
       tables.addAll(base.declaredTables());
       views.addAll(base.declaredViews());
-      sellerViews.addAll(base.declaredSellerViews());
-
       nextViewId = base.nextViewId();
     }
   }
@@ -131,7 +130,7 @@ final class SchemaCompiler {
         version,
         tables,
         views,
-        sellerViews,
+        grants.getGrants(),
         sources.listSources(),
         nextViewId,
         describeDataflow(),
@@ -175,7 +174,7 @@ final class SchemaCompiler {
   private void compileStatement(StatementText statement) {
     DdlReader reader = new DdlReader(statement);
     TokenReader tokens = reader.tokens;
-    if (sources.tryCompileStatement(reader)) {
+    if (sources.tryCompileStatement(reader) || grants.tryCompileStatement(reader)) {
       return;
     }
     if (acceptCreateView(tokens)) {
@@ -195,10 +194,6 @@ final class SchemaCompiler {
     }
     if (version > 0 && tokens.acceptAll("drop", "materialized", "view")) {
       dropView(getView(reader.readName()));
-    } else if (tokens.accept("grant")) {
-      parseGrantedViews(reader, "GRANT", "to").forEach(this::grantView);
-    } else if (tokens.accept("revoke")) {
-      parseGrantedViews(reader, "REVOKE", "from").forEach(sellerViews::remove);
     } else {
       throw new SchemaException(
           ValueText.quote(statement.toString())
@@ -293,7 +288,7 @@ final class SchemaCompiler {
                     : CompilerThread.runCompiler(() -> compiler.apply(declaration)));
     views.add(view);
     if (isFromRelease1()) {
-      sellerViews.add(view);
+      grants.grantOwnRows(view);
     }
   }
 
@@ -336,38 +331,7 @@ final class SchemaCompiler {
               .formatted(view, dependants));
     }
     views.remove(view);
-  }
-
-  private void grantView(DeclaredView view) {
-    ViewPlan plan = view.findPlan();
-    if (plan != null && plan.output().isolatingDimensions().isEmpty()) {
-      throw new SchemaException(
-          ("view %s cannot be granted to sellers, because a row of one of its tables can reach the"
-               + " groups of several. Join each table on the sellers' dimension or on a primary"
-               + " key, and group each subquery by one of those. Equate every column that has the"
-               + " dimension's name with it, as in AND r.seller_id = o.seller_id")
-              .formatted(view));
-    }
-    sellerViews.add(view);
-  }
-
-  /** Refuses any privilege but SELECT, any role but seller, and any option. */
-  private List<DeclaredView> parseGrantedViews(
-      DdlReader reader, String keyword, String preposition) {
-    TokenReader tokens = reader.tokens;
-    if (tokens.acceptAll("select", "on")) {
-      tokens.accept("table");
-      List<String> names = tokens.readList(reader::readName);
-      if (tokens.accept(preposition)
-          && Ascii.equalsIgnoreCase(tokens.peek().text(), "seller")
-          && tokens.peek(1).kind() == Token.Kind.END) {
-        tokens.readName();
-        return names.stream().map(this::getView).toList();
-      }
-    }
-    throw tokens.createError(
-        "no other privilege, role or option; use %s SELECT ON view %s seller. Admins and analysts read every view"
-            .formatted(keyword, Ascii.toUpperCase(preposition)));
+    grants.removeView(view);
   }
 
   private DeclaredView getView(String name) {

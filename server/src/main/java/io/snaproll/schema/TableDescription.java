@@ -4,8 +4,8 @@ import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** What a writer needs to know about a table in order to convert values for it. */
@@ -60,7 +60,7 @@ public record TableDescription(String name, List<Field> columns, String versionC
         0,
         List.of(table),
         List.of(),
-        Set.of(),
+        Map.of(),
         List.of(),
         0,
         Schema.Dataflow.EMPTY,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.snaproll.common.Json;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +61,68 @@ class GrantTest {
     assertThatThrownBy(() -> compile(DDL + statement))
         .isInstanceOf(SchemaException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          seller_id | GRANT SELECT ON rates TO seller                          | has no dimension seller_id. If every seller may read all of it
+          shop_id   | GRANT SELECT ON sales, rates TO seller                   | has no dimension shop_id
+          shop_id   | GRANT SELECT ON total TO seller                          | has no dimension to filter by
+          seller_id | GRANT SELECT ON rates TO seller WITH ROWS BY region      | has no dimension region
+          seller_id | GRANT SELECT ON rates TO seller WITH ALL ROWS BY currency | syntax error
+          """)
+  void refusesAGrantUnderWhichEveryReadWouldFail(
+      String sellerColumn, String statement, String expectedMessage) {
+    assertThatThrownBy(() -> compile(formatShop(sellerColumn) + statement))
+        .isInstanceOf(SchemaException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          GRANT SELECT ON rates, total TO seller WITH ALL ROWS                                     | ALL_ROWS
+          GRANT SELECT ON rates TO seller WITH ROWS BY Currency                                    | OWN_ROWS
+          GRANT SELECT ON rates TO seller WITH ALL ROWS; REVOKE SELECT ON rates FROM seller        | NONE
+          GRANT SELECT ON rates TO seller WITH ALL ROWS; GRANT SELECT ON rates TO seller WITH ROWS BY currency | OWN_ROWS
+          """)
+  void theLastGrantOfAViewDecides(String statements, Grant expected) {
+    Schema schema = compile(formatShop("seller_id") + statements);
+    assertThat(schema.getGrant(schema.findView("rates").orElseThrow())).isEqualTo(expected);
+  }
+
+  @Test
+  void aStoredGrantIsNotValidatedAgain() {
+    String ddl =
+        DDL.replace("v BIGINT", "seller_id BIGINT, v BIGINT") + "GRANT SELECT ON a TO seller";
+    assertThat(new SchemaDefinition(ddl, Map.of()).compile().sellerViews()).hasToString("[a]");
+  }
+
+  @Test
+  void aDroppedViewHasNoMoreThanTheGrantOfItsSuccessor() {
+    Schema initial = compile(DDL + "GRANT SELECT ON a TO seller WITH ALL ROWS");
+    Schema changed =
+        applyChange(
+            initial, "DROP MATERIALIZED VIEW a;" + formatView("a") + "GRANT SELECT ON a TO seller");
+    assertThat(
+            initial.withLastGrants(List.of(initial, changed)).getGrant(initial.views().getFirst()))
+        .isEqualTo(Grant.OWN_ROWS);
+  }
+
+  private static String formatShop(String sellerColumn) {
+    return """
+    CREATE TABLE t (id BIGINT PRIMARY KEY, v BIGINT NOT NULL, %1$s BIGINT, currency VARCHAR)
+    WITH (version_column = 'v');
+    CREATE MATERIALIZED VIEW sales AS SELECT %1$s, currency, COUNT(*) AS n FROM t GROUP BY 1, 2;
+    CREATE MATERIALIZED VIEW rates AS SELECT currency, SUM(v) AS rate FROM t GROUP BY 1;
+    CREATE MATERIALIZED VIEW total AS SELECT COUNT(*) AS n FROM t;
+    """
+        .formatted(sellerColumn);
   }
 
   @Test

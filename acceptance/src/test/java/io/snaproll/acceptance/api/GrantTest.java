@@ -143,6 +143,30 @@ class GrantTest {
     }
   }
 
+  @Test
+  void aViewWithAllRowsIsReadWholeUntilItsGrantIsNarrowed() throws SQLException {
+    changeSchema(
+        formatView("league")
+            + "CREATE MATERIALIZED VIEW currencies AS SELECT currency, COUNT(*) AS n FROM orders"
+            + " GROUP BY 1;GRANT SELECT ON league, currencies TO seller WITH ALL ROWS");
+    assertThat(seller.queryRollup("currencies").requireStatus(200).body())
+        .contains("[[\"USD\",2]]");
+    Hold whileWhole = createHold("league", "while-whole");
+    String rival = "league?seller_id=43&tag=while-whole";
+    assertThat(seller.queryRollup(rival).requireStatus(200).body()).contains(RIVAL_CENTS);
+    try (Connection connection = connectAsSeller();
+        PreparedStatement statement = connection.prepareStatement("SELECT cents FROM league")) {
+      connection.setAutoCommit(false);
+      assertThat(readColumn(statement.executeQuery(), "cents"))
+          .containsExactly(OWN_CENTS, RIVAL_CENTS);
+
+      changeSchema("GRANT SELECT ON league TO seller");
+      assertThat(readColumn(statement.executeQuery(), "cents")).containsExactly(OWN_CENTS);
+    }
+    assertProblem(seller.queryRollup(rival), 403);
+    assertReadable("league", whileWhole);
+  }
+
   /** A tag, and its snapshot. */
   private record Hold(String tag, long snapshotId) {}
 

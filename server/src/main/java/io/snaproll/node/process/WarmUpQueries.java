@@ -10,6 +10,7 @@ import io.snaproll.access.Tokens;
 import io.snaproll.api.http.ApiRouter;
 import io.snaproll.common.Json;
 import io.snaproll.node.process.WarmUpConnection.Request;
+import io.snaproll.schema.Grant;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import java.time.Duration;
@@ -105,7 +106,9 @@ final class WarmUpQueries {
     boolean isSeller = random.nextInt(5) > 0;
     String tile = isSeller ? drawSingleKeyTile(source, key) : drawAnalystTile(source, hasRankings);
     RowFilter filter =
-        isSeller && schema.isGrantedToSellers(source.view) ? new RowFilter(source.key, key) : null;
+        isSeller && schema.getGrant(source.view) != Grant.NONE
+            ? new RowFilter(source.key, key)
+            : null;
     return new Request(
         ApiRouter.ROLLUPS_PREFIX + tile + "&min_snapshot=1", findToken(filter), null);
   }

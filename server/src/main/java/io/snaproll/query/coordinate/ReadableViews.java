@@ -13,6 +13,7 @@ import io.snaproll.lake.SourceGap;
 import io.snaproll.query.plan.Query;
 import io.snaproll.query.plan.QueryParser;
 import io.snaproll.query.plan.ReadOptions;
+import io.snaproll.schema.Grant;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import java.util.List;
@@ -160,7 +161,7 @@ final class ReadableViews {
   }
 
   private boolean lacksLease(Query query) {
-    return query.requiresGrant() && cluster.grantLease().isExpired();
+    return query.requiredGrant() != Grant.NONE && cluster.grantLease().isExpired();
   }
 
   private @Nullable RequestException findRefusal(
@@ -171,7 +172,8 @@ final class ReadableViews {
             ? versions.getLatest()
             : cluster.state().findReadSchema(snapshotId);
     // A query that was parsed before a REVOKE may have waited for a snapshot after it.
-    if (query.requiresGrant() && !schema.isGrantedToSellers(view)) {
+    if (query.requiredGrant() != Grant.NONE
+        && !schema.getGrant(view).includes(query.requiredGrant())) {
       return QueryParser.createMissingGrantError(view.name(), schema);
     }
     if (!schema.views().contains(view)) {

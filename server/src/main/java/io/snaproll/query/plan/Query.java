@@ -4,6 +4,7 @@ import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.DimensionFilter;
 import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.TimeRanges;
+import io.snaproll.schema.Grant;
 import io.snaproll.schema.View;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ public final class Query {
   private final ReadOptions options;
   private final QueryKey cacheKey;
   private final KeyPartition partition;
-  private final boolean requiresGrant;
+  private final Grant requiredGrant;
 
   Query(
       View view,
@@ -29,13 +30,13 @@ public final class Query {
       ResultShape shape,
       long limit,
       ReadOptions options,
-      boolean requiresGrant) {
+      Grant requiredGrant) {
     this.view = view;
     this.shape = shape;
     this.filters = filters;
     this.limit = limit;
     this.options = options;
-    this.requiresGrant = requiresGrant;
+    this.requiredGrant = requiredGrant;
     cacheKey = new QueryKey(shape, filters, limit, false);
     partition = KeyPartition.WHOLE;
     int timeIndex = view.timeDimensionIndex();
@@ -53,7 +54,7 @@ public final class Query {
     byTime = source.byTime;
     limit = source.limit;
     options = source.options;
-    requiresGrant = source.requiresGrant;
+    requiredGrant = source.requiredGrant;
   }
 
   /**
@@ -85,9 +86,9 @@ public final class Query {
     return cacheKey;
   }
 
-  /** Returns whether the caller is a seller, which may read the view only while it is granted. */
-  public boolean requiresGrant() {
-    return requiresGrant;
+  /** Returns the grant without which a seller may not read these rows; NONE for other callers. */
+  public Grant requiredGrant() {
+    return requiredGrant;
   }
 
   /** Returns this query for a caller that reads {@code QueryResult.getRows} instead of JSON. */
@@ -104,7 +105,7 @@ public final class Query {
             limit,
             new ReadOptions(
                 read.minSnapshot(), read.snapshot(), read.tag(), read.maxStalenessMillis(), true),
-            requiresGrant)
+            requiredGrant)
         .keepRows();
   }
 
@@ -131,7 +132,7 @@ public final class Query {
         new DimensionFilter.Range(
             new DimensionFilter.Bound(DimensionValue.ofNumber(firstTime), true),
             new DimensionFilter.Bound(DimensionValue.ofNumber(lastTime), true));
-    return new Query(view, replaceTimeFilter(range), shape, limit, options, requiresGrant);
+    return new Query(view, replaceTimeFilter(range), shape, limit, options, requiredGrant);
   }
 
   private @Nullable DimensionFilter[] replaceTimeFilter(@Nullable DimensionFilter filter) {

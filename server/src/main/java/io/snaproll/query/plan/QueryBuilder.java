@@ -5,6 +5,7 @@ import io.snaproll.change.DimensionValue;
 import io.snaproll.common.RequestException;
 import io.snaproll.rollup.DimensionFilter;
 import io.snaproll.schema.ColumnType;
+import io.snaproll.schema.Grant;
 import io.snaproll.schema.ValueText;
 import io.snaproll.schema.View;
 import java.util.EnumSet;
@@ -23,6 +24,7 @@ public final class QueryBuilder {
   private final ViewColumns columns;
   private final @Nullable FilterBuilder[] filterBuilders;
   private final @Nullable RowFilter rowFilter;
+  private final Grant requiredGrant;
   private final Set<Parameter.Kind> seenKinds = EnumSet.noneOf(Parameter.Kind.class);
   private @Nullable String groupBy;
   private @Nullable String measures;
@@ -34,7 +36,8 @@ public final class QueryBuilder {
   private OptionalLong maxStalenessMillis = OptionalLong.empty();
   private boolean csv;
 
-  QueryBuilder(ViewColumns columns, @Nullable RowFilter rowFilter) {
+  QueryBuilder(ViewColumns columns, @Nullable RowFilter rowFilter, Grant requiredGrant) {
+    this.requiredGrant = requiredGrant;
     this.rowFilter = rowFilter;
     this.columns = columns;
     filterBuilders = new FilterBuilder[columns.dimensions().size()];
@@ -149,7 +152,7 @@ public final class QueryBuilder {
     MeasureRules rules = new MeasureRules(view(), shape, filters);
     rules.checkMeasures();
     rules.addHiddenFilter();
-    return new Query(view(), filters, shape, rowLimit, options, rowFilter != null);
+    return new Query(view(), filters, shape, rowLimit, options, requiredGrant);
   }
 
   private FilterBuilder getFilterBuilder(ResultColumn dimension) {

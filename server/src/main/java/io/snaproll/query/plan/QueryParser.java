@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.snaproll.access.RowFilter;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.schema.Grant;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import java.util.HashMap;
@@ -38,8 +39,9 @@ public final class QueryParser {
   }
 
   /**
-   * Parses a query that reads only the groups that {@code filter} admits. The filter becomes an
-   * ordinary condition of the query, so neither a cache nor another node needs to know the caller.
+   * Parses a query that reads only the groups that {@code filter} admits, unless the view has
+   * {@link Grant#ALL_ROWS}. The filter becomes an ordinary condition of the query, so neither a
+   * cache nor another node needs to know the caller.
    *
    * @param filter that of a seller, or null for a caller that reads every view
    * @throws RequestException FORBIDDEN if the view lacks the filter's column or the query names
@@ -72,7 +74,8 @@ public final class QueryParser {
   /** Starts a query of typed parts, with the checks of {@link #parse(String, RowFilter)}. */
   public QueryBuilder startQuery(String viewName, @Nullable RowFilter filter) {
     ViewColumns columns = viewsByName.get(viewName);
-    if (filter != null && (columns == null || !schema.isGrantedToSellers(columns.view()))) {
+    Grant grant = filter == null || columns == null ? Grant.NONE : schema.getGrant(columns.view());
+    if (filter != null && grant == Grant.NONE) {
       throw createMissingGrantError(viewName, schema);
     }
     if (columns == null) {
@@ -80,7 +83,7 @@ public final class QueryParser {
           ErrorCode.NOT_FOUND,
           "view=%s does not exist; the views are %s".formatted(viewName, schema.views()));
     }
-    return new QueryBuilder(columns, filter);
+    return new QueryBuilder(columns, grant == Grant.OWN_ROWS ? filter : null, grant);
   }
 
   /** Returns the first value of a parameter in the text of a query, or null. */
