@@ -21,17 +21,28 @@ final class Division {
       ColumnType type = TypeRules.findCommonType(List.of(dividend, divisor));
       return createQuotient(dividend, divisor, type, RoundingMode.DOWN, source);
     }
-    if (divisor.formula() instanceof Formula.Constant(ColumnType type, Long value) && value != 0) {
-      for (int digitCount = 0; digitCount <= ColumnType.MAX_COLUMN_PRECISION; digitCount++) {
-        if (Math.powExact(10L, digitCount) % value == 0) {
-          int scale = dividend.type().scale() + Math.max(0, digitCount - type.scale());
-          return divideRounded(dividend, divisor, scale, RoundingMode.DOWN, source);
-        }
-      }
+    int scale = findExactScale(dividend, divisor);
+    if (scale >= 0) {
+      return divideRounded(dividend, divisor, scale, RoundingMode.DOWN, source);
     }
     throw new SchemaException(
         "%1$s has no exact decimal value; divide last and round the quotient, as in ROUND(%1$s, 2)"
             .formatted(source.sql()));
+  }
+
+  /** Returns the scale of a quotient that needs no ROUND, and -1 for any other. */
+  static int findExactScale(TypedExpression dividend, TypedExpression divisor) {
+    if (dividend.type().isInteger() && divisor.type().isInteger()) {
+      return 0;
+    }
+    if (divisor.formula() instanceof Formula.Constant(ColumnType type, Long value) && value != 0) {
+      for (int digitCount = 0; digitCount <= ColumnType.MAX_COLUMN_PRECISION; digitCount++) {
+        if (Math.powExact(10L, digitCount) % value == 0) {
+          return dividend.type().scale() + Math.max(0, digitCount - type.scale());
+        }
+      }
+    }
+    return -1;
   }
 
   static TypedExpression divideRounded(

@@ -9,6 +9,7 @@ import io.snaproll.schema.syntax.Expression.Slot;
 import io.snaproll.schema.syntax.Expression.StringLiteral;
 import io.snaproll.schema.syntax.Expression.TypeName;
 import io.snaproll.schema.syntax.Operator;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -81,7 +82,7 @@ final class Expressions {
     return createCall(Operator.NOT, createCall(Operator.IS_NULL, value));
   }
 
-  /** {@code value} is a number, or NULL. */
+  /** {@code value} is a number or a literal. */
   static Expression createCast(Expression value, ColumnType type) {
     List<Integer> modifiers =
         type.kind() == ColumnType.Kind.DECIMAL
@@ -91,13 +92,48 @@ final class Expressions {
     return createCall(Operator.CAST, value, new TypeName(name, modifiers, false));
   }
 
+  /** Returns a constant of that type. */
+  static Expression createAnyValue(ColumnType type) {
+    return switch (type.kind()) {
+      case BOOLEAN -> TRUE;
+      case SMALLINT, INTEGER, BIGINT, DECIMAL -> createCast(ZERO, type);
+      case VARCHAR -> new StringLiteral("");
+      case DATE -> createCast(new StringLiteral("2000-01-01"), type);
+      case TIMESTAMPTZ -> createCast(new StringLiteral("2000-01-01T00:00:00Z"), type);
+      case TIMESTAMP ->
+          createCall(
+              Operator.DATE_TRUNC, new StringLiteral("day"), createAnyValue(ColumnType.DATE));
+    };
+  }
+
   static List<Expression> splitConditions(Expression condition) {
     if (condition instanceof Call call && call.operator() == Operator.AND) {
       return call.operands().stream()
           .flatMap(operand -> splitConditions(operand).stream())
           .toList();
     }
+    if (condition instanceof Call call && call.operator() == Operator.OR) {
+      return factorAlternatives(call);
+    }
     return condition.equals(TRUE) ? List.of() : List.of(condition);
+  }
+
+  /** Moves the conditions that all alternatives have out of an OR, where a join can find them. */
+  private static List<Expression> factorAlternatives(Call or) {
+    List<List<Expression>> alternatives =
+        or.operands().stream().map(Expressions::splitConditions).toList();
+    List<Expression> common = new ArrayList<>(alternatives.getFirst());
+    alternatives.forEach(common::retainAll);
+    if (common.isEmpty()) {
+      return List.of(or);
+    }
+    List<Expression> remainders =
+        alternatives.stream()
+            .map(conditions -> conditions.stream().filter(c -> !common.contains(c)).toList())
+            .map(Expressions::combineConditions)
+            .toList();
+    common.add(new Call(Operator.OR, remainders, or.getSource()));
+    return common;
   }
 
   static Expression combineConditions(List<Expression> conditions) {

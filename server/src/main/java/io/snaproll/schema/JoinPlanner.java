@@ -140,7 +140,8 @@ final class JoinPlanner {
     }
     if (!isLeftUnique && left.keys.isEmpty()) {
       throw new SchemaException(
-          "a cross join is not supported; a join needs an = between values of its two sides");
+          "a cross join is not supported; a join or a correlated subquery needs an = between values"
+              + " of its two sides");
     }
     return !isLeftUnique;
   }

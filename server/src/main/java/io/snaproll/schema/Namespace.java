@@ -62,6 +62,14 @@ record Namespace(List<String> qualifiers, List<Entry> entries) {
     return expression.replace(node -> node instanceof Name name ? getEntry(name).value : null);
   }
 
+  /** Returns whether {@code name} refers to this FROM, and not to that of an enclosing query. */
+  boolean hasColumn(Name name) {
+    String qualifier = name.qualifier();
+    return qualifier == null
+        ? !findEntries(name).isEmpty()
+        : qualifiers.stream().anyMatch(qualifier::equalsIgnoreCase);
+  }
+
   /** Returns the columns that {@code name} can mean, which are several for a star. */
   List<Entry> findEntries(Name name) {
     String qualifier = name.qualifier();

@@ -22,8 +22,8 @@ final class QueryReader {
   private static final Map<String, String> UNSUPPORTED_FEATURES =
       Map.ofEntries(
           Map.entry("distinct", "DISTINCT in a function other than COUNT"),
-          Map.entry("select", "a subquery outside FROM"),
-          Map.entry("exists", "a subquery outside FROM"),
+          Map.entry("all", "a comparison with ALL"),
+          Map.entry("any", "ANY with another comparison than ="),
           Map.entry("intersect", "INTERSECT"),
           Map.entry("except", "EXCEPT"),
           Map.entry("natural", "NATURAL JOIN"),
@@ -57,7 +57,9 @@ final class QueryReader {
   /** Reads the rest of the statement. */
   static QuerySyntax readStatement(DdlReader reader) {
     try {
-      QuerySyntax query = new QueryReader(reader).readQuery();
+      QueryReader queries = new QueryReader(reader);
+      reader.expressions.allowSubqueries(queries::readQuery);
+      QuerySyntax query = queries.readQuery();
       reader.tokens.expectEnd();
       return query;
     } catch (SyntaxException e) {
@@ -113,6 +115,9 @@ final class QueryReader {
       throw createUnsupportedError("DISTINCT ON", tokens.getRemainingSql());
     }
     List<Output> outputs = tokens.readList(this::readOutput);
+    if (tokens.isAtEnd() || tokens.peek().is(")") || tokens.peek().is("union")) {
+      throw createUnsupportedError("SELECT without FROM", tokens.getRemainingSql());
+    }
     tokens.expect("from");
     From from = readJoins();
     while (tokens.accept(",")) {

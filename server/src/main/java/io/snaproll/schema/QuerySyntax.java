@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The syntax tree of a view's query, whose names are not resolved. Immutable. */
-sealed interface QuerySyntax {
+sealed interface QuerySyntax extends Expression.Subquery.Query {
   /** {@code expression} may be a {@link Name} that stands for all columns. */
   record Output(Expression expression, @Nullable String alias) {}
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.snaproll.schema.ViewPlan.Field;
 import io.snaproll.schema.ViewPlan.JoinType;
 import io.snaproll.schema.syntax.Expression;
+import io.snaproll.schema.syntax.Expression.NullLiteral;
 import io.snaproll.schema.syntax.Expression.Slot;
 import java.util.List;
 import java.util.stream.Stream;
@@ -141,6 +142,20 @@ public sealed interface Relation {
    * it has one row, even if {@code input} has none.
    */
   record Group(Relation input, List<Term> keys, List<Aggregate> aggregates) implements Relation {
+    /** Returns the row that no input rows give: 0 for each count, and NULL for all else. */
+    List<Expression> listEmptyValues() {
+      return Stream.concat(
+              keys.stream()
+                  .map(key -> Expressions.createCast(new NullLiteral(), key.field().type())),
+              aggregates.stream()
+                  .map(
+                      aggregate ->
+                          Expressions.createCast(
+                              aggregate.isCount() ? Expressions.ZERO : new NullLiteral(),
+                              aggregate.field().type())))
+          .toList();
+    }
+
     @Override
     public List<Field> fields() {
       return Stream.concat(

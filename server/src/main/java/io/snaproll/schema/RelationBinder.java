@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +33,8 @@ final class RelationBinder {
 
   private record Rows(Relation relation, Namespace names) {}
 
+  final TermCompiler terms;
   private final Catalog catalog;
-  private final TermCompiler terms;
   private final Map<String, ViewDeclaration> parentsByName = new LinkedHashMap<>();
 
   /** The definitions of WITH that are in scope, by name in lower case. */
@@ -58,20 +59,30 @@ final class RelationBinder {
         parents);
   }
 
-  private Relation bindQuery(QuerySyntax query) {
-    Relation relation =
-        switch (query) {
-          case QuerySyntax.With with -> bindWith(with);
-          case QuerySyntax.Union union -> bindUnion(union);
-          case QuerySyntax.Select select -> {
-            Rows rows = bindFrom(select.from());
-            yield new SelectBinder(rows.relation(), rows.names(), terms).bindSelect(select);
-          }
-        };
-    return DdlLimits.checkRelation(relation);
+  /** Only the WHERE of a plain SELECT may name the columns of {@code outer}. */
+  SubqueryBinder.Subquery bindSubquery(QuerySyntax query, SubqueryBinder outer) {
+    return switch (query) {
+      case QuerySyntax.With with -> bindWith(with, body -> bindSubquery(body, outer));
+      case QuerySyntax.Union _ -> new SubqueryBinder.Subquery(bindQuery(query), List.of(), null);
+      case QuerySyntax.Select select -> openSelect(select).bindSubquery(outer);
+    };
   }
 
-  private Relation bindWith(QuerySyntax.With with) {
+  private Relation bindQuery(QuerySyntax query) {
+    return DdlLimits.checkRelation(
+        switch (query) {
+          case QuerySyntax.With with -> bindWith(with, this::bindQuery);
+          case QuerySyntax.Union union -> bindUnion(union);
+          case QuerySyntax.Select select -> openSelect(select).bindSelect();
+        });
+  }
+
+  private SelectBinder openSelect(QuerySyntax.Select select) {
+    Rows rows = bindFrom(select.from());
+    return new SelectBinder(select, rows.relation(), rows.names(), this);
+  }
+
+  private <T> T bindWith(QuerySyntax.With with, Function<QuerySyntax, T> bodyBinder) {
     DdlReader.requireDistinct(with.definitions().stream().map(item -> item.alias().name()));
     Map<String, Relation> outerDefinitions = definitions;
     definitions = new HashMap<>(outerDefinitions);
@@ -87,7 +98,7 @@ final class RelationBinder {
           Ascii.toLowerCase(definition.alias().name()),
           new Relation.Select(relation, TermCompiler.TRUE, values));
     }
-    Relation body = bindQuery(with.body());
+    T body = bodyBinder.apply(with.body());
     definitions = outerDefinitions;
     return body;
   }
@@ -157,6 +168,9 @@ final class RelationBinder {
       conditions.add(new Call(Operator.EQUAL, pair, "USING (" + name + ")"));
       usingEntries.add(
           new Namespace.Entry("", leftEntry.name(), mergeColumns(join, name, pair, row), false));
+    }
+    if (SubqueryBinder.hasSubquery(join.condition())) {
+      throw new SchemaException("a subquery in ON is not supported; put it in WHERE or FROM");
     }
     Namespace names = leftNames.join(rightNames, usingEntries);
     conditions.addAll(Expressions.splitConditions(names.resolveNames(join.condition())));

@@ -100,7 +100,7 @@ public record Scalar(Expression expression) {
                       Ascii.toLowerCase(call.operator().name()),
                       call.operands().size(),
                       abbreviateSql(call.getSource()));
-          case Expression.Name _, Expression.Parameter _ ->
+          case Expression.Name _, Expression.Parameter _, Expression.Subquery _ ->
               throw new IllegalStateException(node.getSource() + " is not resolved");
         });
   }

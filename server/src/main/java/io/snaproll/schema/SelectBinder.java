@@ -17,27 +17,38 @@ import io.snaproll.schema.syntax.Expression.Slot;
 import io.snaproll.schema.syntax.Operator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Binds the clauses of one SELECT to the rows of its FROM. One thread uses it, once. */
 final class SelectBinder {
-  private final Relation input;
+  private final QuerySyntax.Select select;
   private final Namespace names;
+  private final RelationBinder queries;
   private final TermCompiler terms;
-  private final TermCompiler.Row row;
 
   /** The SELECT list without stars. Each output has a name, which is empty if it is unknown. */
   private final List<Expression> outputs = new ArrayList<>();
 
   private final List<String> outputNames = new ArrayList<>();
+  private final List<Expression> filters = new ArrayList<>();
   private final List<Expression> keys = new ArrayList<>();
   private final List<Expression> aggregates = new ArrayList<>();
+  private final boolean isGrouped;
+  private Relation input;
 
-  SelectBinder(Relation input, Namespace names, TermCompiler terms) {
+  SelectBinder(QuerySyntax.Select select, Relation input, Namespace names, RelationBinder queries) {
+    this.select = select;
     this.input = input;
     this.names = names;
-    this.terms = terms;
-    row = terms.openRow(input.fields());
+    this.queries = queries;
+    terms = queries.terms;
+    select.outputs().forEach(this::addOutput);
+    select.groups().forEach(group -> Expressions.addIfAbsent(keys, resolveGroup(group)));
+    isGrouped =
+        !keys.isEmpty()
+            || select.having() != null
+            || outputs.stream().anyMatch(output -> output.contains(Expressions::isAggregate));
   }
 
   static Relation.Select selectAll(Relation relation) {
@@ -52,18 +63,134 @@ final class SelectBinder {
     return new Relation.Group(relation, selectAll(relation).values(), List.of());
   }
 
-  Relation bindSelect(QuerySyntax.Select select) {
-    select.outputs().forEach(this::addOutput);
-    Term filter = row.compileCondition(names.resolveNames(select.filter()));
-    boolean isGrouped =
-        !select.groups().isEmpty()
-            || select.having() != null
-            || outputs.stream().anyMatch(output -> output.contains(Expressions::isAggregate));
-    Relation relation =
-        isGrouped
-            ? bindGroups(select, filter)
-            : new Relation.Select(input, filter, compileOutputs(row, outputs));
+  Relation bindSelect() {
+    filters.addAll(Expressions.splitConditions(names.resolveNames(select.filter())));
+    return finishSelect(bindClauses(keys.isEmpty()));
+  }
+
+  /** The correlated conditions of WHERE become further outputs, and keys of any GROUP BY. */
+  SubqueryBinder.Subquery bindSubquery(SubqueryBinder outer) {
+    Expression filter =
+        select
+            .filter()
+            .replace(
+                node ->
+                    !(node instanceof Name name)
+                        ? null
+                        : names.hasColumn(name)
+                            ? names.getEntry(name).value()
+                            : outer.resolveOuterName(name));
+    List<Expression> correlations = new ArrayList<>();
+    for (Expression condition : Expressions.splitConditions(filter)) {
+      (SubqueryBinder.isCorrelated(condition) ? correlations : filters).add(condition);
+    }
+    boolean isScalar = isGrouped && keys.isEmpty();
+    if (correlations.stream().anyMatch(SubqueryBinder::hasSubquery)) {
+      throw new SchemaException(
+          "a condition with both a subquery and a column of the enclosing query is not supported");
+    }
+    SubqueryBinder.KeyedRows rows = outer.findKeys(input, correlations);
+    input = rows.relation();
+    List<Expression> constantKeys =
+        isScalar && correlations.isEmpty() ? List.of(Expressions.TRUE) : List.of();
+    for (Expression key : Iterables.concat(rows.innerKeys(), constantKeys)) {
+      outputs.add(key);
+      outputNames.add("");
+      var _ = Expressions.addIfAbsent(keys, key);
+    }
+    List<Expression> outerKeys = Expressions.concat(rows.outerKeys(), constantKeys);
+    Relation.Select relation = bindClauses(false);
+    return isScalar
+        ? createScalar(relation, outerKeys)
+        : new SubqueryBinder.Subquery(finishSelect(relation), outerKeys, null);
+  }
+
+  /** HAVING makes the value NULL, so that a key without a row stands for an empty input alone. */
+  private SubqueryBinder.Subquery createScalar(
+      Relation.Select relation, List<Expression> outerKeys) {
+    if (!(relation.input() instanceof Relation.Group group)) {
+      throw new SchemaException(
+          "a subquery beside the aggregates of a subquery without GROUP BY is not supported");
+    }
+    List<Term> values = new ArrayList<>(relation.values());
+    Expression value = values.getFirst().expression();
+    if (!relation.filter().expression().equals(Expressions.TRUE)) {
+      value =
+          Expressions.createCall(
+              Operator.CASE, relation.filter().expression(), value, new NullLiteral());
+      values.set(0, terms.openRow(group.fields()).compileValue(value));
+    }
+    return new SubqueryBinder.Subquery(
+        new Relation.Select(group, TermCompiler.TRUE, values),
+        outerKeys,
+        Expressions.substituteSlots(value, group.listEmptyValues()));
+  }
+
+  private Relation finishSelect(Relation relation) {
     return select.isDistinct() ? removeDuplicates(relation) : relation;
+  }
+
+  private Relation.Select bindClauses(boolean canBeEmpty) {
+    SubqueryBinder subqueries = openSubqueries(input, filters, UnaryOperator.identity());
+    Expression filter = replaceInFilters(subqueries, filters);
+    if (!isGrouped) {
+      return createSelect(subqueries, filter, outputs);
+    }
+    List<Expression> values =
+        outputs.stream()
+            .map(output -> keys.contains(output) ? toKeySlot(output) : replaceInputs(output))
+            .toList();
+    List<Expression> having =
+        Expressions.splitConditions(
+            replaceInputs(
+                names.resolveNames(requireNonNullElse(select.having(), Expressions.TRUE))));
+    SubqueryBinder groupSubqueries =
+        openSubqueries(createGroup(subqueries, filter, canBeEmpty), having, this::replaceInputs);
+    return createSelect(groupSubqueries, replaceInFilters(groupSubqueries, having), values);
+  }
+
+  private SubqueryBinder openSubqueries(
+      Relation relation, List<Expression> conditions, UnaryOperator<Expression> rewriter) {
+    List<Expression> plainConditions =
+        conditions.stream().filter(condition -> !SubqueryBinder.hasSubquery(condition)).toList();
+    return new SubqueryBinder(relation, plainConditions, names, rewriter, queries);
+  }
+
+  private static Expression replaceInFilters(SubqueryBinder subqueries, List<Expression> filters) {
+    return Expressions.combineConditions(
+        filters.stream()
+            .map(subqueries::replaceInFilter)
+            .filter(filter -> !filter.equals(Expressions.TRUE))
+            .toList());
+  }
+
+  private Relation.Select createSelect(
+      SubqueryBinder subqueries, Expression filter, List<Expression> expressions) {
+    List<Expression> values = expressions.stream().map(subqueries::replaceSubqueries).toList();
+    Relation relation = subqueries.getRelation();
+    TermCompiler.Row row = terms.openRow(relation.fields());
+    return new Relation.Select(
+        relation,
+        row.compileCondition(filter),
+        IntStream.range(0, values.size())
+            .mapToObj(
+                i ->
+                    row.compileValue(isGrouped ? row.roundQuotient(values.get(i)) : values.get(i))
+                        .withName(outputNames.get(i)))
+            .toList());
+  }
+
+  private Relation createGroup(SubqueryBinder subqueries, Expression filter, boolean canBeEmpty) {
+    List<Expression> keyValues = keys.stream().map(subqueries::replaceSubqueries).toList();
+    List<Expression> calls = aggregates.stream().map(subqueries::replaceSubqueries).toList();
+    Relation rows = subqueries.getRelation();
+    TermCompiler.Row row = terms.openRow(rows.fields());
+    return new Relation.Group(
+        filter.equals(Expressions.TRUE)
+            ? rows
+            : new Relation.Select(rows, row.compileCondition(filter), selectAll(rows).values()),
+        keyValues.stream().map(row::compileValue).toList(),
+        calls.stream().map(call -> bindAggregate((Call) call, row, canBeEmpty)).toList());
   }
 
   private void addOutput(Output output) {
@@ -80,32 +207,6 @@ final class SelectBinder {
               output.alias(),
               output.expression() instanceof Name name ? names.getEntry(name).name() : ""));
     }
-  }
-
-  private List<Term> compileOutputs(TermCompiler.Row source, List<Expression> values) {
-    return IntStream.range(0, values.size())
-        .mapToObj(i -> source.compileValue(values.get(i)).withName(outputNames.get(i)))
-        .toList();
-  }
-
-  private Relation bindGroups(QuerySyntax.Select select, Term filter) {
-    select.groups().forEach(group -> Expressions.addIfAbsent(keys, resolveGroup(group)));
-    List<Expression> values =
-        outputs.stream()
-            .map(output -> keys.contains(output) ? toKeySlot(output) : replaceInputs(output))
-            .toList();
-    Expression having =
-        replaceInputs(names.resolveNames(requireNonNullElse(select.having(), Expressions.TRUE)));
-    Relation group =
-        new Relation.Group(
-            filter.expression().equals(Expressions.TRUE)
-                ? input
-                : new Relation.Select(input, filter, selectAll(input).values()),
-            keys.stream().map(row::compileValue).toList(),
-            aggregates.stream().map(call -> bindAggregate((Call) call)).toList());
-    TermCompiler.Row groupRow = terms.openRow(group.fields());
-    return new Relation.Select(
-        group, groupRow.compileCondition(having), compileOutputs(groupRow, values));
   }
 
   /** Resolves an ordinal or an alias. As in SQL, a column hides an alias of the same name. */
@@ -150,7 +251,7 @@ final class SelectBinder {
     return new Slot(keys.indexOf(key));
   }
 
-  private Aggregate bindAggregate(Call node) {
+  private Aggregate bindAggregate(Call node, TermCompiler.Row row, boolean canBeEmpty) {
     boolean isFiltered = node.operator() == Operator.FILTER;
     if (isFiltered && !Expressions.isAggregate(node.getOperand(0))) {
       throw new SchemaException("FILTER needs an aggregate, in " + node.getSource());
@@ -166,6 +267,6 @@ final class SelectBinder {
               node.getSource());
     }
     return terms.createAggregate(
-        function, row.compileValue(value), keys.isEmpty(), node.getSource().toString());
+        function, row.compileValue(value), canBeEmpty, node.getSource().toString());
   }
 }

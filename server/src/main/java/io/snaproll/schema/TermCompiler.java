@@ -4,8 +4,11 @@ import io.snaproll.schema.Relation.Aggregate;
 import io.snaproll.schema.Relation.Term;
 import io.snaproll.schema.ViewPlan.Field;
 import io.snaproll.schema.syntax.Expression;
+import io.snaproll.schema.syntax.Expression.Call;
 import io.snaproll.schema.syntax.Expression.NullLiteral;
+import io.snaproll.schema.syntax.Expression.NumberLiteral;
 import io.snaproll.schema.syntax.Expression.Slot;
+import io.snaproll.schema.syntax.Operator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +95,20 @@ final class TermCompiler {
     Term compileValue(Expression expression) {
       Expression typed = expression instanceof NullLiteral ? TEXT_NULL : expression;
       return createTerm(typed, compiler.compileValue(typed));
+    }
+
+    /** Rounds a quotient that has no exact decimal value as AVG does, and returns any other. */
+    Expression roundQuotient(Expression value) {
+      if (!(value instanceof Call call && call.operator() == Operator.DIVIDE)) {
+        return value;
+      }
+      TypedExpression dividend = compiler.compileNumber(call.getOperand(0));
+      if (Division.findExactScale(dividend, compiler.compileNumber(call.getOperand(1))) >= 0) {
+        return value;
+      }
+      int scale = dividend.type().scale() + Measure.AVERAGE_EXTRA_SCALE;
+      return Expressions.createCall(
+          Operator.ROUND, value, new NumberLiteral(String.valueOf(scale)));
     }
 
     /** Returns the unscaled value of a number that reads no column, or null for NULL. */

@@ -4,7 +4,6 @@ import io.snaproll.schema.Relation.Aggregate;
 import io.snaproll.schema.Relation.Term;
 import io.snaproll.schema.ViewPlan.Field;
 import io.snaproll.schema.syntax.Expression;
-import io.snaproll.schema.syntax.Expression.NullLiteral;
 import io.snaproll.schema.syntax.Expression.Slot;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -224,13 +223,7 @@ final class ViewPlanner {
       throw new SchemaException(
           "HAVING, a constant, a text or a boolean is not supported in a view without GROUP BY");
     }
-    List<Expression> emptyValues =
-        group.fields().stream()
-            .map(
-                field ->
-                    Expressions.createCast(
-                        field.nullable() ? new NullLiteral() : Expressions.ZERO, field.type()))
-            .toList();
+    List<Expression> emptyValues = group.listEmptyValues();
     TermCompiler.Row row = planner.terms.openRow(List.of());
     for (int i = 0; i < measures.size(); i++) {
       Expression value = select.values().get(outputs.measureIndexes().get(i));

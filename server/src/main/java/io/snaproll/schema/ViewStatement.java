@@ -71,6 +71,9 @@ record ViewStatement(Header header, QuerySyntax query) {
             && !select.isDistinct()
             && select.having() == null
             && !select.groups().isEmpty()
+            && !SubqueryBinder.hasSubquery(select.filter())
+            && select.outputs().stream()
+                .noneMatch(out -> SubqueryBinder.hasSubquery(out.expression()))
             && select.outputs().stream().allMatch(output -> isPlain(output.expression()))
         ? catalog.findTable(reference.name())
         : null;

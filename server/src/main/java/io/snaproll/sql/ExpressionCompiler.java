@@ -91,7 +91,7 @@ final class ExpressionCompiler {
       case Slot(int index) ->
           new Term(slotTypes.get(index), frame -> frame.rows.getValue(frame.row, index));
       case Call call -> compileCall(call);
-      case Name _, TypeName _ -> throw Planner.createNoTileError();
+      case Expression.Subquery _, Name _, TypeName _ -> throw Planner.createNoTileError();
     };
   }
 

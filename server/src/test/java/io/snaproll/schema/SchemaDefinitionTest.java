@@ -150,7 +150,7 @@ class SchemaDefinitionTest {
           SELECT k, SUM(v) a FROM t GROUP BY 1 WITH NO DATA | NO DATA
           SELECT k, SUM(v) a FROM t GROUP BY ROLLUP(k) | ROLLUP
           SELECT k, SUM(v) a FROM t GROUP BY GROUPING SETS ((k)) | SETS
-          SELECT k, SUM(v) a FROM t WHERE k IN (SELECT 1) GROUP BY 1 | SELECT 1
+          SELECT k, SUM(v) a FROM t WHERE k IN (SELECT 1) GROUP BY 1 | SELECT without FROM
           SELECT k, SUM(d / 3) a FROM t GROUP BY 1 | as in ROUND(d / 3, 2)
           SELECT k, SUM(ROUND(d / v * 2, 2)) a FROM t GROUP BY 1 | divide last
           SELECT k, SUM(ROUND(d, k)) a FROM t GROUP BY 1 | integer literal

@@ -95,6 +95,82 @@ class ViewPlannerTest {
   }
 
   @Test
+  void joinsASubqueryOnItsCorrelatedValues() {
+    assertThat(
+            formatPlan(
+                """
+                SELECT seller_id, SUM((SELECT COUNT(*) FROM items i WHERE i.order_id = o.order_id)) AS n
+                FROM orders o WHERE NOT EXISTS (SELECT * FROM refunds WHERE order_id = o.order_id AND fee > 0)
+                GROUP BY 1
+                """))
+        .isEqualTo(
+            """
+            Rows 1, stage 1
+              scan orders
+                key: order_id
+                columns: seller_id
+            Groups 2, stage 1
+              scan refunds where (fee > 0)
+                key: order_id
+            Rows 3, stage 2
+              left join of 1 and 2 where not(not(is_null(#2)))
+                key: #0
+                columns: #1
+            Groups 4, stage 2
+              scan items
+                key: order_id
+            Cells
+              left join of 3 and 4
+                key: #1
+                sums: coalesce(#3, coalesce(cast(0, BIGINT)))
+            """);
+  }
+
+  @Test
+  void joinsTheDistinctOuterValuesForAnInequality() {
+    assertThat(
+            formatPlan(
+                """
+                SELECT seller_id, COUNT(*) AS n FROM orders o
+                WHERE EXISTS (SELECT 1 FROM refunds r WHERE r.order_id = o.order_id AND r.cents > o.cents)
+                GROUP BY 1
+                """))
+        .isEqualTo(
+            """
+            Rows 1, stage 1
+              scan refunds
+                key: order_id
+                columns: cents
+            Groups 2, stage 1
+              scan orders
+                key: order_id
+                columns: cents
+            Rows 3, stage 2
+              scan orders
+                key: order_id, cents
+                columns: seller_id
+            Groups 4, stage 2
+              inner join of 1 and 2 with a budget where (#1 > #3)
+                key: #2, #3
+            Cells
+              inner join of 3 and 4
+                key: #2
+            """);
+  }
+
+  @Test
+  void findsAJoinsKeyInEveryAlternative() {
+    assertThat(
+            formatPlan(
+                """
+                SELECT seller_id, COUNT(*) AS n FROM orders o, refunds r
+                WHERE (r.order_id = o.order_id AND fee > 1) OR (r.order_id = o.order_id AND fee IS NULL)
+                GROUP BY 1
+                """))
+        .contains("scan refunds where ((fee > 1) OR is_null(fee))\n    key: order_id");
+  }
+
+  @Test
   void sharesArrangementsAmongTheViewsOfTheNormalizedSchema() throws IOException {
     Schema schema =
         SchemaDefinition.capture(Files.readString(Path.of("../examples/normalized.sql"))).compile();
@@ -141,6 +217,7 @@ class ViewPlannerTest {
           SUM(cents) + 1                       |                     | NONE
           COUNT(*) / 2                         |                     | NONE
           ROUND(SUM(cents) / COUNT(*), 2)      |                     | NONE
+          SUM(cents) / COUNT(*)                |                     | NONE
           MAX(cents) - MIN(cents)              |                     | NONE
           SUM(cents) FILTER (WHERE cents > 1) - SUM(cents) |         | NONE
           """)
@@ -206,7 +283,7 @@ class ViewPlannerTest {
           SELECT seller_id, MAX(email) m FROM orders GROUP BY 1                               | MAX(email) is not supported for type VARCHAR
           SELECT seller_id, MAX(SUM(cents)) m FROM orders GROUP BY 1                          | outside any other
           SELECT seller_id, SUM(DISTINCT cents) m FROM orders GROUP BY 1                      | DISTINCT in a function other than COUNT
-          SELECT seller_id, SUM(cents) / COUNT(*) m FROM orders GROUP BY 1                    | has no exact decimal value
+          SELECT seller_id, SUM(cents) / COUNT(*) * 2 m FROM orders GROUP BY 1                | has no exact decimal value
           SELECT seller_id, MAX(cents) FROM orders GROUP BY 1                                 | output 2 needs a name
           SELECT seller_id, email, MAX(cents) m FROM orders GROUP BY 1                        | email is missing from GROUP BY
           SELECT seller_id, MAX(cents) m FROM orders GROUP BY 1, email                        | can have the same dimensions
@@ -222,9 +299,12 @@ class ViewPlannerTest {
           SELECT COUNT(*) m FROM (SELECT cents FROM orders UNION ALL SELECT order_id FROM refunds) t | column cents of a UNION
           SELECT COUNT(*) m FROM (SELECT * FROM orders UNION ALL SELECT * FROM refunds) t     | same number of columns
           SELECT COUNT(*) m FROM orders, LATERAL (SELECT 1) t                                 | LATERAL is not supported
+          SELECT COUNT(*) m FROM orders WHERE cents > ALL (SELECT cents FROM refunds)         | a comparison with ALL
+          SELECT COUNT(*) m FROM orders WHERE cents > (SELECT cents FROM refunds)             | can have several rows
+          SELECT COUNT(*) m FROM orders WHERE cents IN (SELECT cents, fee FROM refunds)       | must have one column
+          SELECT COUNT(*) m FROM orders o WHERE EXISTS (SELECT 1 FROM refunds WHERE fee > o.cents) | a correlated subquery needs an =
+          SELECT COUNT(*) m FROM orders JOIN refunds ON fee IN (SELECT cents FROM orders)     | a subquery in ON
           SELECT COUNT(*) m FROM generate_series(1, 2)                                        | not a function
-          SELECT COUNT(*) m FROM orders WHERE EXISTS (SELECT 1)                               | a subquery outside FROM
-          SELECT COUNT(*) m FROM orders WHERE cents IN (SELECT 1)                             | a subquery outside FROM
           """)
   void refusesByName(String query, String expectedMessage) {
     assertThatThrownBy(() -> SchemaDefinition.capture(declareView(query)))

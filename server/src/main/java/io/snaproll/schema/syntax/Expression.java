@@ -35,6 +35,12 @@ public sealed interface Expression {
   /** A resolved column of the rows over which the expression is evaluated. */
   record Slot(int index) implements Expression {}
 
+  /** A query in parentheses, which is a value unless it is the operand of EXISTS or IN. */
+  record Subquery(Query query, String source) implements Expression {
+    /** The syntax tree of whatever reads queries for an {@link ExpressionParser}. */
+    public interface Query {}
+  }
+
   /** The words of a type in lower case, and the numbers in its parentheses. */
   record TypeName(String name, List<Integer> modifiers, boolean isArray) implements Expression {}
 
@@ -119,6 +125,7 @@ public sealed interface Expression {
           Ascii.toUpperCase(name)
               + (modifiers.isEmpty() ? "" : "(" + Joiner.on(',').join(modifiers) + ")")
               + (isArray ? "[]" : "");
+      case Subquery subquery -> subquery.source();
       case Call call -> call.source;
     };
   }

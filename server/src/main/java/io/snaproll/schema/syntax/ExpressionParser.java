@@ -52,6 +52,7 @@ public final class ExpressionParser {
   private final int maxDepth;
   private final long maxNodeCount;
   private int depth;
+  private @Nullable Supplier<Expression.Subquery.Query> queryParser;
 
   /** The limits bound the cost of any recursion over a parsed expression. */
   public ExpressionParser(TokenReader tokens, int maxDepth, long maxNodeCount) {
@@ -60,8 +61,27 @@ public final class ExpressionParser {
     this.maxNodeCount = maxNodeCount;
   }
 
+  /** From now on it accepts subqueries, which {@code parser} reads inside their parentheses. */
+  public void allowSubqueries(Supplier<Expression.Subquery.Query> parser) {
+    queryParser = parser;
+  }
+
   public Expression parseExpression() {
     return parseNested(() -> parseChain("or", Operator.OR, this::parseConjunction));
+  }
+
+  /** Returns whether a parenthesis and a query follow the next {@code offset} tokens. */
+  private boolean isAtSubquery(int offset) {
+    return queryParser != null
+        && tokens.peek(offset).is("(")
+        && (tokens.peek(offset + 1).is("select") || tokens.peek(offset + 1).is("with"));
+  }
+
+  private Expression parseSubquery() {
+    Token first = tokens.read();
+    Expression.Subquery.Query query = requireNonNull(queryParser).get();
+    tokens.expect(")");
+    return new Expression.Subquery(query, tokens.getSourceFrom(first).toString());
   }
 
   private Expression parseConjunction() {
@@ -113,6 +133,9 @@ public final class ExpressionParser {
     if (operator == null) {
       return left;
     }
+    if (operator == Operator.EQUAL && isAtSubquery(1) && tokens.accept("any")) {
+      return createCall(first, Operator.IN_SUBQUERY, left, parseSubquery());
+    }
     if (operator != Operator.EQUAL || !tokens.acceptAll("any", "(")) {
       return createCall(first, operator, left, parsePredicate());
     }
@@ -141,6 +164,8 @@ public final class ExpressionParser {
       tokens.expect("and");
       Expression upper = createCall(first, Operator.AT_MOST, left, parseSum());
       predicate = createCall(first, Operator.AND, lower, upper);
+    } else if (isAtSubquery(1) && tokens.accept("in")) {
+      predicate = createCall(first, Operator.IN_SUBQUERY, left, parseSubquery());
     } else if (tokens.acceptAll("in", "(")) {
       predicate = parseAlternatives(first, left, ")");
     } else if (tokens.accept("like")) {
@@ -210,6 +235,9 @@ public final class ExpressionParser {
       case QUOTED_NAME -> parseColumn();
       case WORD -> parseWord();
       case ENCODED_STRING, SYMBOL, END -> {
+        if (isAtSubquery(0)) {
+          yield parseSubquery();
+        }
         if (!tokens.accept("(")) {
           throw tokens.createError("an expression");
         }
@@ -224,6 +252,9 @@ public final class ExpressionParser {
     Token first = tokens.peek();
     if (RESERVED_WORDS.contains(first.text())) {
       throw tokens.createError("an expression");
+    }
+    if (isAtSubquery(1) && tokens.accept("exists")) {
+      return createCall(first, Operator.EXISTS, parseSubquery());
     }
     if (tokens.accept("null")) {
       return new Expression.NullLiteral();

@@ -39,6 +39,10 @@ public enum Operator {
   AT_TIME_ZONE,
   /** An aggregate and its condition. */
   FILTER,
+  /** An {@link Expression.Subquery}. */
+  EXISTS,
+  /** The value and an {@link Expression.Subquery}. */
+  IN_SUBQUERY,
   COUNT_DISTINCT,
   /** Text without its trailing spaces. Only a plan has it. */
   TRIM_PADDING,
