@@ -23,12 +23,20 @@ import java.util.stream.Stream;
 
 /**
  * The arrangements of the views of one schema change. Equal ones are stored once. So are inputs of
- * joins that differ only in columns that cannot overflow: the shared one has the columns of all.
- * Since a later view can so widen the left input of a join, an expression names the right input's
- * columns from {@link #RIGHT_OFFSET} until {@link #createPlan}. One thread uses it.
+ * joins that differ only in columns that cannot overflow: the shared one has the columns of all. If
+ * they are a table by its primary key, their filters may differ too: the shared one then has the
+ * rows of all, and a <em>guard</em> column with the result of each filter.
+ *
+ * <p>Since a later view can so widen the left input of a join, an expression names the right
+ * input's columns from {@link #RIGHT_OFFSET}, and guards from {@link #GUARD_OFFSET}, until {@link
+ * #createPlan}. One thread uses it.
  */
 final class ArrangementPool {
   static final int RIGHT_OFFSET = 1 << 24;
+
+  private static final int GUARD_OFFSET = 1 << 20;
+  private static final Field GUARD_FIELD =
+      new Field("", ColumnType.BOOLEAN, true, TextType.TEXT, 1);
 
   /** Each stage has operator buckets of its own, and delays a snapshot. */
   private static final int MAX_STAGE = 16;
@@ -49,16 +57,49 @@ final class ArrangementPool {
       List<Measure> measures,
       List<Branch> branches) {}
 
-  /** {@code columnIndexes} has the index in the arrangement of each field of the draft. */
-  record Placement(int id, List<Integer> columnIndexes) {}
+  /**
+   * @param columnIndexes the index in the arrangement of each field of the draft
+   * @param guardIndex unless it is -1, the reader must skip the rows in which that column is not
+   *     true
+   */
+  record Placement(int id, List<Integer> columnIndexes, int guardIndex) {}
 
   /** A field, and its value in each branch. */
   private record StoredColumn(Field field, List<Expression> values) {}
 
   /** What the drafts of one arrangement have in common. */
-  private record Identity(int stage, Draft fixedPart, Set<StoredColumn> fallibleColumns) {}
+  private record Identity(
+      int stage, Draft fixedPart, boolean hasGuards, Set<StoredColumn> fallibleColumns) {}
 
-  private record Entry(int id, Identity identity, List<StoredColumn> extraColumns) {}
+  /** {@code filters} has those that the identity lacks, one for each different draft. */
+  private record Entry(
+      int id, Identity identity, List<StoredColumn> extraColumns, List<Expression> filters) {
+    List<Expression> listGuards() {
+      return filters.stream()
+          .filter(filter -> filters.size() > 1 && !filter.equals(Expressions.TRUE))
+          .toList();
+    }
+
+    int countColumns() {
+      Draft draft = identity.fixedPart();
+      return draft.fixedCount()
+          + draft.measures().size()
+          + extraColumns.size()
+          + listGuards().size();
+    }
+
+    /** Returns the final form of a column of a {@link Placement}. */
+    Expression resolveColumn(int index, int offset) {
+      if (index < GUARD_OFFSET) {
+        return new Slot(offset + index);
+      }
+      List<Expression> guards = listGuards();
+      int guardIndex = guards.indexOf(filters.get(index - GUARD_OFFSET));
+      return guardIndex < 0
+          ? Expressions.TRUE
+          : new Slot(offset + countColumns() - guards.size() + guardIndex);
+    }
+  }
 
   private final Map<Integer, Entry> entriesById = new HashMap<>();
   private final Map<Identity, List<Entry>> entriesByIdentity = new HashMap<>();
@@ -84,11 +125,16 @@ final class ArrangementPool {
   }
 
   int addDraft(Draft draft) {
-    return addDraft(draft, findMinStage(draft), 0).id();
+    return addDraft(draft, findMinStage(draft), 0, false).id();
   }
 
-  /** Returns an arrangement at {@code stage} that has another id than {@code excludedId}. */
-  Placement addDraft(Draft draft, int stage, int excludedId) {
+  /**
+   * Returns an arrangement at {@code stage} that has another id than {@code excludedId}.
+   *
+   * @param acceptsGuard whether the draft is one table by its primary key, and its reader can skip
+   *     rows
+   */
+  Placement addDraft(Draft draft, int stage, int excludedId, boolean acceptsGuard) {
     if (stage > MAX_STAGE) {
       throw new SchemaException(
           "the view exceeds the limit of %d joins and aggregations in sequence"
@@ -102,16 +148,22 @@ final class ArrangementPool {
                         Fields.withName(draft.fields().get(i), ""),
                         draft.branches().stream().map(branch -> branch.values().get(i)).toList()))
             .toList();
+    Branch first = draft.branches().getFirst();
+    boolean hasGuard =
+        acceptsGuard
+            && Stream.concat(first.filters().stream(), first.values().stream())
+                .noneMatch(ArrangementPool::canOverflow);
     Identity identity =
         new Identity(
             stage,
-            removeExtraColumns(draft),
+            findFixedPart(draft, hasGuard),
+            hasGuard,
             extraColumns.stream()
                 .filter(column -> column.values().stream().anyMatch(ArrangementPool::canOverflow))
                 .collect(Collectors.toSet()));
     List<Entry> entries = entriesByIdentity.computeIfAbsent(identity, _ -> new ArrayList<>());
     if (entries.stream().allMatch(entry -> entry.id() == excludedId)) {
-      entries.add(new Entry(nextId++, identity, new ArrayList<>()));
+      entries.add(new Entry(nextId++, identity, new ArrayList<>(), new ArrayList<>()));
       entriesById.put(entries.getLast().id(), entries.getLast());
     }
     Entry entry = entries.getFirst().id() == excludedId ? entries.getLast() : entries.getFirst();
@@ -120,7 +172,10 @@ final class ArrangementPool {
     for (StoredColumn column : extraColumns) {
       indexes.add(draft.fixedCount() + Expressions.addIfAbsent(entry.extraColumns(), column));
     }
-    return new Placement(entry.id(), indexes);
+    Expression filter = Expressions.combineConditions(first.filters());
+    int guardIndex =
+        hasGuard ? GUARD_OFFSET + Expressions.addIfAbsent(entry.filters(), filter) : -1;
+    return new Placement(entry.id(), indexes, guardIndex);
   }
 
   /** Returns the plan that ends in {@code output}, with the arrangements as they are now. */
@@ -151,17 +206,14 @@ final class ArrangementPool {
           arrangements.put(entry.id(), createArrangement(entry, arrangements));
         }
       }
-      result.add(
-          flow.source() instanceof ViewPlan.Join join
-              ? resolveJoinFlow(flow, join, requireNonNull(arrangements.get(join.leftId())))
-              : flow);
+      result.add(flow.source() instanceof ViewPlan.Join join ? resolveJoinFlow(flow, join) : flow);
     }
     return List.copyOf(result);
   }
 
-  private static ViewPlan.Flow resolveJoinFlow(
-      ViewPlan.Flow flow, ViewPlan.Join join, ViewPlan.Arrangement left) {
-    int distance = left.fields().size() + left.measures().size() - RIGHT_OFFSET;
+  private ViewPlan.Flow resolveJoinFlow(ViewPlan.Flow flow, ViewPlan.Join join) {
+    List<Entry> inputs = streamInputs(join).toList();
+    int leftCount = inputs.getFirst().countColumns();
     UnaryOperator<Scalar> resolver =
         scalar ->
             new Scalar(
@@ -169,32 +221,52 @@ final class ArrangementPool {
                     .expression()
                     .replace(
                         node ->
-                            node instanceof Slot(int index) && index >= RIGHT_OFFSET
-                                ? new Slot(index + distance)
-                                : null));
+                            !(node instanceof Slot(int index))
+                                ? null
+                                : index < RIGHT_OFFSET
+                                    ? inputs.getFirst().resolveColumn(index, 0)
+                                    : inputs
+                                        .getLast()
+                                        .resolveColumn(index - RIGHT_OFFSET, leftCount)));
     return new ViewPlan.Flow(
         new ViewPlan.Join(
             join.type(),
             join.leftId(),
             join.rightId(),
-            resolver.apply(join.condition()),
+            removeTrueConditions(resolver.apply(join.condition())),
             join.pairBudget()),
-        resolver.apply(flow.filter()),
+        removeTrueConditions(resolver.apply(flow.filter())),
         flow.columns().stream().map(resolver).toList(),
         flow.addends().stream().map(resolver).toList());
+  }
+
+  private static Scalar removeTrueConditions(Scalar condition) {
+    return new Scalar(
+        Expressions.combineConditions(Expressions.splitConditions(condition.expression())));
   }
 
   private ViewPlan.Arrangement createArrangement(
       Entry entry, Map<Integer, ViewPlan.Arrangement> arrangements) {
     Draft draft = entry.identity().fixedPart();
+    List<StoredColumn> addedColumns = new ArrayList<>(entry.extraColumns());
+    entry
+        .listGuards()
+        .forEach(guard -> addedColumns.add(new StoredColumn(GUARD_FIELD, List.of(guard))));
     List<Field> fields =
-        Expressions.concat(
-            draft.fields(), Lists.transform(entry.extraColumns(), StoredColumn::field));
+        Expressions.concat(draft.fields(), Lists.transform(addedColumns, StoredColumn::field));
+    List<Expression> sharedFilters =
+        entry.filters().contains(Expressions.TRUE)
+            ? List.of()
+            : entry.filters().size() <= 1
+                ? entry.filters()
+                : List.of(
+                    new Call(Operator.OR, List.copyOf(entry.filters()), "the views' conditions"));
     List<ViewPlan.Flow> flows = new ArrayList<>();
     for (Branch branch : draft.branches()) {
       List<Expression> values = new ArrayList<>(branch.values());
-      entry.extraColumns().forEach(column -> values.add(column.values().get(flows.size())));
-      flows.add(new Branch(branch.source(), branch.filters(), values).toFlow(fields.size()));
+      addedColumns.forEach(column -> values.add(column.values().get(flows.size())));
+      List<Expression> filters = Expressions.concat(branch.filters(), sharedFilters);
+      flows.add(new Branch(branch.source(), filters, values).toFlow(fields.size()));
     }
     return new ViewPlan.Arrangement(
         entry.id(),
@@ -220,7 +292,7 @@ final class ArrangementPool {
     return ids.stream().map(id -> requireNonNull(entriesById.get(id)));
   }
 
-  private static Draft removeExtraColumns(Draft draft) {
+  private static Draft findFixedPart(Draft draft, boolean hasGuard) {
     int count = draft.fixedCount();
     return new Draft(
         draft.keyColumnCount(),
@@ -228,11 +300,14 @@ final class ArrangementPool {
         draft.fields().stream().limit(count).map(field -> Fields.withName(field, "")).toList(),
         draft.isGrouped(),
         draft.measures(),
-        count == draft.fields().size()
-            ? draft.branches()
-            : draft.branches().stream()
-                .map(b -> new Branch(b.source(), b.filters(), b.values().subList(0, count)))
-                .toList());
+        draft.branches().stream()
+            .map(
+                branch ->
+                    new Branch(
+                        branch.source(),
+                        hasGuard ? List.of() : branch.filters(),
+                        draft.isGrouped() ? branch.values() : branch.values().subList(0, count)))
+            .toList());
   }
 
   private static boolean canOverflow(Expression expression) {

@@ -84,8 +84,9 @@ final class JoinPlanner {
     Draft rightDraft = right.createDraft(readers);
     ArrangementPool pool = planner.pool;
     int stage = Math.max(pool.findMinStage(leftDraft), pool.findMinStage(rightDraft));
-    Placement leftPlacement = pool.addDraft(leftDraft, stage, 0);
-    Placement rightPlacement = pool.addDraft(rightDraft, stage, leftPlacement.id());
+    Placement leftPlacement = pool.addDraft(leftDraft, stage, 0, left.acceptsGuard());
+    Placement rightPlacement =
+        pool.addDraft(rightDraft, stage, leftPlacement.id(), right.acceptsGuard());
     UnaryOperator<Expression> rewriter =
         expression ->
             expression.replace(
@@ -95,15 +96,21 @@ final class JoinPlanner {
                         : right.isColumn(node)
                             ? right.findSlot(node, rightPlacement, ArrangementPool.RIGHT_OFFSET)
                             : null);
+    outputFilters.replaceAll(rewriter);
+    residualConditions.replaceAll(rewriter);
+    if (leftPlacement.guardIndex() >= 0) {
+      outputFilters.add(new Slot(leftPlacement.guardIndex()));
+    }
+    if (rightPlacement.guardIndex() >= 0) {
+      (right.isPadded ? residualConditions : outputFilters)
+          .add(new Slot(ArrangementPool.RIGHT_OFFSET + rightPlacement.guardIndex()));
+    }
+    Scalar condition = new Scalar(Expressions.combineConditions(residualConditions));
     return List.of(
         new Branch(
             new ViewPlan.Join(
-                join.type(),
-                leftPlacement.id(),
-                rightPlacement.id(),
-                new Scalar(rewriter.apply(Expressions.combineConditions(residualConditions))),
-                needsBudget),
-            outputFilters.stream().map(rewriter).toList(),
+                join.type(), leftPlacement.id(), rightPlacement.id(), condition, needsBudget),
+            outputFilters,
             values.stream().map(rewriter).toList()));
   }
 
@@ -213,6 +220,19 @@ final class JoinPlanner {
 
     boolean isUnique() {
       return Uniqueness.isUnique(relation, exactKeys, filters);
+    }
+
+    /**
+     * Rows that a guard excludes still reach the join's other conditions, so there must be none
+     * that could fail on them.
+     */
+    boolean acceptsGuard() {
+      FlatSelect select = FlatSelect.flatten(relation, List.of(), keys);
+      return join.type() != JoinType.FULL
+          && outputFilters.isEmpty()
+          && residualConditions.isEmpty()
+          && select.base() instanceof Relation.TableRows
+          && Uniqueness.isUnique(select.base(), select.values(), List.of());
     }
 
     /** Returns whether the arrangement stores the value of {@code node}, of the join's row. */

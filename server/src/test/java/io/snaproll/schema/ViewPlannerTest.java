@@ -171,11 +171,37 @@ class ViewPlannerTest {
   }
 
   @Test
+  void storesATableOnceForViewsWithDifferentFilters() {
+    String query =
+        "SELECT %s, COUNT(*) AS n FROM refunds r JOIN orders o USING (order_id) WHERE %s GROUP BY"
+            + " 1";
+
+    assertThat(
+            formatPlan(
+                query.formatted("seller_id", "o.cents > 0")
+                    + "; CREATE MATERIALIZED VIEW w AS "
+                    + query.formatted("currency", "email IS NULL")))
+        .isEqualTo(
+            """
+            Rows 1, stage 1
+              scan refunds
+                key: order_id
+            Rows 2, stage 1
+              scan orders where ((cents > 0) OR is_null(email))
+                key: order_id
+                columns: seller_id, currency, (cents > 0), is_null(email)
+            Cells
+              inner join of 1 and 2 where #4
+                key: #2
+            """);
+  }
+
+  @Test
   void sharesArrangementsAmongTheViewsOfTheNormalizedSchema() throws IOException {
     Schema schema =
         SchemaDefinition.capture(Files.readString(Path.of("../examples/normalized.sql"))).compile();
 
-    assertThat(schema.dataflow().arrangementIds()).hasSize(13);
+    assertThat(schema.dataflow().arrangementIds()).hasSize(12);
     assertThat(schema.dataflow().stageCount()).isEqualTo(2);
     assertThat(schema.views())
         .filteredOn(view -> view.name().startsWith("seller_"))
