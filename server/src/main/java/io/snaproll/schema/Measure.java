@@ -1,5 +1,7 @@
 package io.snaproll.schema;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+
 /**
  * An aggregate of a view. Shards add the accumulators of a cell whatever the {@code rule}, which
  * says how the measure follows from them, and how the cells of a coarser group combine. Unless
@@ -42,6 +44,7 @@ public record Measure(
     NONE
   }
 
+  @JsonIgnore
   public boolean isExtreme() {
     return rule == Rule.MINIMUM || rule == Rule.MAXIMUM;
   }

@@ -305,7 +305,7 @@ final class SchemaCompiler {
 
   private void planView(int viewId, ViewDeclaration declaration) {
     TermCompiler terms = new TermCompiler(zones, ddlVersion);
-    ViewPlan.Output output = ViewPlanner.planView(declaration, arrangements, terms);
+    ViewPlan.Output output = ViewPlanner.planView(declaration, tables, arrangements, terms);
     ViewPlan plan = arrangements.createPlan(output);
     PlanValidator.validatePlan(plan, terms);
     plannedOutputs.put(viewId, output);

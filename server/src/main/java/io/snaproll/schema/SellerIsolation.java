@@ -1,5 +1,6 @@
 package io.snaproll.schema;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.snaproll.schema.Relation.Term;
 import io.snaproll.schema.ViewPlan.Field;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A <em>child:</em> its row names a unique key of an owned table or of another child, as a
  *       refund names its order.
  *   <li><em>Reference data:</em> other rows name its unique key, as an order names an exchange
- *       rate, and nothing aggregates it before that.
+ *       rate; nothing aggregates it before that; and it is none of the {@link SellerTables}.
  * </ul>
  *
  * <p>An aggregate must group by the value that owns its rows, or by the key of their parent. One
@@ -56,15 +58,19 @@ final class SellerIsolation {
 
   private final String dimensionName;
   private final boolean hasSeveralTables;
+  private final Supplier<Set<Integer>> sellerTableIds;
   private final Map<Integer, Key> keysByTableId = new HashMap<>();
 
-  private SellerIsolation(String dimensionName, boolean hasSeveralTables) {
+  private SellerIsolation(String dimensionName, boolean hasSeveralTables, List<Table> tables) {
+    sellerTableIds = Suppliers.memoize(() -> SellerTables.findTableIds(tables, dimensionName));
     this.dimensionName = dimensionName;
     this.hasSeveralTables = hasSeveralTables;
   }
 
-  static boolean isIsolating(Relation view, String dimensionName, Expression dimension) {
-    return new SellerIsolation(dimensionName, view.streamTables().count() > 1)
+  /** {@code tables} are all of the schema. */
+  static boolean isIsolating(
+      Relation view, String dimensionName, Expression dimension, List<Table> tables) {
+    return new SellerIsolation(dimensionName, view.streamTables().count() > 1, tables)
         .isDivided(view, new Key(List.of(Set.of(dimension)), List.of()), List.of());
   }
 
@@ -230,7 +236,7 @@ final class SellerIsolation {
 
   private boolean tryAddReference(Relation relation) {
     return relation instanceof Relation.TableRows(Table table, _)
-        ? tryAddUse(table, REFERENCE)
+        ? !sellerTableIds.get().contains(table.id()) && tryAddUse(table, REFERENCE)
         : !(relation instanceof Relation.Group)
             && relation.inputs().stream().allMatch(this::tryAddReference);
   }

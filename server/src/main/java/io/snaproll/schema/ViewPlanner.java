@@ -42,15 +42,16 @@ final class ViewPlanner {
   }
 
   /** Returns the output that {@link ArrangementPool#createPlan} completes. */
-  static ViewPlan.Output planView(ViewDeclaration view, ArrangementPool pool, TermCompiler terms) {
-    return new ViewPlanner(view, new FlowPlanner(pool, terms)).planOutput();
+  static ViewPlan.Output planView(
+      ViewDeclaration view, List<Table> tables, ArrangementPool pool, TermCompiler terms) {
+    return new ViewPlanner(view, new FlowPlanner(pool, terms)).planOutput(tables);
   }
 
   static SchemaException createNoMeasureError() {
     return new SchemaException("a view needs at least one aggregate, such as COUNT(*)");
   }
 
-  private ViewPlan.Output planOutput() {
+  private ViewPlan.Output planOutput(List<Table> tables) {
     for (int i = 0; i < select.values().size(); i++) {
       if (outputs.getField(i).name().isEmpty()) {
         throw new SchemaException("output %d needs a name; add AS name".formatted(i + 1));
@@ -89,7 +90,7 @@ final class ViewPlanner {
             .filter(
                 i ->
                     SellerIsolation.isIsolating(
-                        view.relation(), names.get(i), dimensionSlots.get(i)))
+                        view.relation(), names.get(i), dimensionSlots.get(i), tables))
             .mapToObj(names::get)
             .toList());
   }

@@ -43,6 +43,8 @@ class ViewIsolationTest {
           false | orders p, refunds r JOIN orders o USING (order_id) WHERE p.order_id = o.parent_id
           false | orders o JOIN orders p ON p.order_id = o.parent_id
           false | orders o JOIN orders c ON c.parent_id = o.order_id
+          false | orders o JOIN refunds r ON r.refund_id = o.cents
+          false | orders o JOIN items i ON i.order_id = o.email AND i.line = 1
           false | orders o JOIN refunds r ON r.cents = o.cents
           false | orders o JOIN refunds r USING (order_id) JOIN refunds q ON q.refund_id = o.cents
           false | orders o JOIN (SELECT MAX(cents) c FROM orders) m ON o.cents = m.c
