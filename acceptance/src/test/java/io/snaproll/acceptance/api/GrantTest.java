@@ -151,7 +151,7 @@ class GrantTest {
             + " GROUP BY 1;GRANT SELECT ON league, currencies TO seller WITH ALL ROWS");
     assertThat(seller.queryRollup("currencies").requireStatus(200).body())
         .contains("[[\"USD\",2]]");
-    Hold whileWhole = createHold("league", "while-whole");
+    Hold whileWhole = createTag("league", "while-whole");
     String rival = "league?seller_id=43&tag=while-whole";
     assertThat(seller.queryRollup(rival).requireStatus(200).body()).contains(RIVAL_CENTS);
     try (Connection connection = connectAsSeller();
@@ -172,10 +172,16 @@ class GrantTest {
 
   /** Tags a snapshot at which {@code view} is ready, and pins it as the seller. */
   private static Hold createHold(String view, String tag) {
+    String body = formatJson("{'snapshot_id':%d}", createTag(view, tag).snapshotId());
+    return new Hold(tag, seller.sendWithRetries("POST", "/v1/pins", body).getSnapshotId());
+  }
+
+  /** Takes none of the seller's four pins. */
+  private static Hold createTag(String view, String tag) {
     long snapshotId = analyst.queryRollup(view).getSnapshotId();
     String body = formatJson("{'snapshot_id':%d}", snapshotId);
     admin.sendWithRetries("PUT", "/v1/tags/" + tag, body).requireStatus(201);
-    return new Hold(tag, seller.sendWithRetries("POST", "/v1/pins", body).getSnapshotId());
+    return new Hold(tag, snapshotId);
   }
 
   private static void assertReadable(String view, Hold hold) throws SQLException {
