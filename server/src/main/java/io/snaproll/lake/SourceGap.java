@@ -9,6 +9,7 @@ import java.util.stream.Stream;
  *
  * @param endSnapshotId the first snapshot after the gap, or {@link #OPEN}
  * @param firstViewId views below it are unaffected, because they predate the incomplete column
+ * @param followsPosition whether the tables equal a state of the source just before the gap
  * @param firstPartSnapshotId the first part of the copy or transactions that end the gap, or {@link
  *     #NO_PART}. The database had reached their state before that snapshot.
  */
@@ -19,6 +20,7 @@ public record SourceGap(
     long firstSnapshotId,
     long endSnapshotId,
     int firstViewId,
+    boolean followsPosition,
     long firstPartSnapshotId) {
   public static final long OPEN = Long.MAX_VALUE;
   static final long NO_PART = Long.MAX_VALUE;
@@ -31,13 +33,22 @@ public record SourceGap(
     ABANDONED
   }
 
-  static SourceGap createOwned(SourceTables tables, long entryId, int firstViewId) {
+  static SourceGap createOwned(
+      SourceTables tables, long entryId, int firstViewId, boolean followsPosition) {
     return new SourceGap(
-        tables.name(), tables.tableIds(), Kind.OWNED, entryId, OPEN, firstViewId, NO_PART);
+        tables.name(),
+        tables.tableIds(),
+        Kind.OWNED,
+        entryId,
+        OPEN,
+        firstViewId,
+        followsPosition,
+        NO_PART);
   }
 
   static SourceGap createAbandoned(String sourceName, int tableId, long entryId) {
-    return new SourceGap(sourceName, List.of(tableId), Kind.ABANDONED, entryId, OPEN, 0, NO_PART);
+    return new SourceGap(
+        sourceName, List.of(tableId), Kind.ABANDONED, entryId, OPEN, 0, false, NO_PART);
   }
 
   public boolean hasEnded() {
@@ -71,12 +82,26 @@ public record SourceGap(
 
   SourceGap withEnd(long entryId) {
     return new SourceGap(
-        sourceName, tableIds, kind, firstSnapshotId, entryId, firstViewId, firstPartSnapshotId);
+        sourceName,
+        tableIds,
+        kind,
+        firstSnapshotId,
+        entryId,
+        firstViewId,
+        followsPosition,
+        firstPartSnapshotId);
   }
 
   SourceGap withFirstPart(long entryId) {
     return new SourceGap(
-        sourceName, tableIds, kind, firstSnapshotId, endSnapshotId, firstViewId, entryId);
+        sourceName,
+        tableIds,
+        kind,
+        firstSnapshotId,
+        endSnapshotId,
+        firstViewId,
+        followsPosition,
+        entryId);
   }
 
   /** Returns a gap that covers this one, {@code next} and the snapshots between them. */
@@ -88,6 +113,7 @@ public record SourceGap(
         firstSnapshotId,
         Math.max(endSnapshotId, next.endSnapshotId),
         Math.min(firstViewId, next.firstViewId),
+        false,
         NO_PART);
   }
 

@@ -101,7 +101,7 @@ final class SourceRules {
       } else if (change != null && !tables.equals(state.tables())) {
         putState(
             (state.hasStopped() ? state : state.changePhase(Phase.COPYING)).withTables(tables));
-        openGap(tables, entry.snapshotId(), change.firstViewId());
+        openGap(tables, entry.snapshotId(), change.firstViewId(), false);
       }
     }
   }
@@ -143,7 +143,7 @@ final class SourceRules {
     long logTimeMillis = entry.logTimeMillis();
     long version = Math.max(last.version(), commit.version());
     if (commit.position() == null) {
-      openGap(state.tables(), entryId, 0);
+      openGap(state.tables(), entryId, 0, last.position() != null);
       updateOpenGaps(
           state.tables(), gap -> gap.withFirstPart(Math.min(gap.firstPartSnapshotId(), entryId)));
       putState(
@@ -281,7 +281,7 @@ final class SourceRules {
 
   private void addSource(SourceTables tables, long entryId, long logTimeMillis) {
     putState(SourceState.create(tables, logTimeMillis));
-    openGap(tables, entryId, 0);
+    openGap(tables, entryId, 0, false);
   }
 
   private void putState(SourceState state) {
@@ -317,14 +317,15 @@ final class SourceRules {
             .anyMatch(gap -> isOpen(gap, state.tables()) && gap.firstSnapshotId() <= commitId);
   }
 
-  private void openGap(SourceTables tables, long entryId, int firstViewId) {
+  private void openGap(
+      SourceTables tables, long entryId, int firstViewId, boolean followsPosition) {
     if (gaps.stream()
         .noneMatch(
             gap ->
                 isOpen(gap, tables)
                     && gap.kind() == SourceGap.Kind.OWNED
                     && gap.firstViewId() <= firstViewId)) {
-      gaps.add(SourceGap.createOwned(tables, entryId, firstViewId));
+      gaps.add(SourceGap.createOwned(tables, entryId, firstViewId, followsPosition));
     }
   }
 

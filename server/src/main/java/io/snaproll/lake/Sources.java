@@ -69,6 +69,21 @@ public record Sources(List<SourceState> states, List<SourceGap> gaps) {
     return null;
   }
 
+  /** Returns the gaps of {@code views} that have not ended by {@code snapshotId}, oldest first. */
+  public List<SourceGap> listPendingGaps(List<View> views, long snapshotId) {
+    return gaps.stream()
+        .filter(gap -> gap.endSnapshotId() > snapshotId)
+        .filter(gap -> views.stream().anyMatch(view -> gap.affects(listTableIds(view), view.id())))
+        .toList();
+  }
+
+  /** Returns whether {@code views} read no table outside {@code tableGaps}. */
+  public static boolean coversViews(List<SourceGap> tableGaps, List<View> views) {
+    return views.stream()
+        .flatMap(view -> listTableIds(view).stream())
+        .allMatch(id -> tableGaps.stream().anyMatch(gap -> gap.tableIds().contains(id)));
+  }
+
   /** Returns the first snapshot after all ended gaps of {@code view}, or 0. */
   public long findLastGapEnd(View view) {
     long endSnapshotId = 0;

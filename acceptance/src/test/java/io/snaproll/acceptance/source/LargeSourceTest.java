@@ -103,26 +103,57 @@ final class LargeSourceTest {
     ApiClient client = cluster.getClient(0);
     long startMillis = getMonotonicMillis();
     waitFor(cluster, "a part is written", () -> countEvents(client) > earlierEventCount);
+    long partMillis = getMonotonicMillis();
     String ownerId = client.getPath("/v1/sources").getField("sources").at("/0/node_id").asString();
     Node owner = cluster.getNode(ownerId.equals("node-1") ? 1 : 2);
     owner.killProcess();
 
     long pinnedId =
         client.sendWithRetries("POST", "/v1/pins", "{}").getField("snapshot_id").asLong();
-    for (String path : List.of("/v1/rollups/totals", "/v1/rollups/totals?format=csv")) {
-      assertProblem(client.sendJson("GET", path, "", Waiting.DEFAULT_TIMEOUT), 503, "source shop");
-    }
     String rowPath = "/v1/tables/wide/rows?id=1&min_snapshot=" + pinnedId;
     assertProblem(client.sendJson("GET", rowPath, "", Waiting.DEFAULT_TIMEOUT), 503);
-    String sql = "{\"query\":\"SELECT sum(row_count) OVER () FROM totals\"}";
-    assertProblem(client.sendJson("POST", "/v1/sql", sql, Waiting.DEFAULT_TIMEOUT), 503, "shop");
+    assertProblem(sendQuery(client, "?min_snapshot=" + pinnedId), 503, "source shop");
+    String sql = "{\"query\":\"SELECT sum(amount * row_count) OVER () FROM totals\"}";
+    Response sqlResponse = client.sendJson("POST", "/v1/sql", sql, Waiting.DEFAULT_TIMEOUT);
+    if (earlierEventCount == 0) {
+      assertProblem(sendQuery(client, ""), 503, "source shop");
+      assertProblem(sendQuery(client, "?format=csv"), 503, "source shop");
+      assertProblem(sqlResponse, 503, "shop");
+    } else {
+      assertThat(sqlResponse.requireStatus(200).getRows()).contains(Long.toString(ROW_COUNT));
+      assertAnswersFromLastTransaction(client, pinnedId, getMonotonicMillis() - partMillis);
+    }
 
     owner.startProcess();
     waitFor(
-        cluster, "all rows are visible", () -> readTotal(client, "").equals(formatTotal(amount)));
+        cluster,
+        "all rows are visible",
+        () -> {
+          String total = readTotal(client, "");
+          assertThat(total).isIn(formatTotal(amount), earlierEventCount == 0 ? "" : formatTotal(1));
+          return total.equals(formatTotal(amount));
+        });
     System.out.printf("%,d rows in %,d ms%n", ROW_COUNT, getMonotonicMillis() - startMillis);
     owner.waitUntilReady();
     return pinnedId;
+  }
+
+  private static void assertAnswersFromLastTransaction(
+      ApiClient client, long partSnapshotId, long minStalenessMillis) {
+    Response response = sendQuery(client, "").requireStatus(200);
+    assertThat(response.getRows()).isEqualTo(formatTotal(1));
+    assertThat(response.getSnapshotId()).isLessThan(partSnapshotId);
+    assertThat(response.getField("staleness_ms").asLong())
+        .isGreaterThanOrEqualTo(minStalenessMillis);
+    assertThat(readTotal(client, "?min_snapshot=" + response.getSnapshotId()))
+        .isEqualTo(formatTotal(1));
+    assertThat(sendQuery(client, "?format=csv").requireStatus(200).body())
+        .contains("1," + ROW_COUNT);
+    assertProblem(sendQuery(client, "?max_staleness_ms=1"), 503, "source shop");
+  }
+
+  private static Response sendQuery(ApiClient client, String query) {
+    return client.sendJson("GET", "/v1/rollups/totals" + query, "", Waiting.DEFAULT_TIMEOUT);
   }
 
   private static void waitFor(Cluster cluster, String description, BooleanSupplier condition) {
@@ -147,8 +178,7 @@ final class LargeSourceTest {
   }
 
   private static String readTotal(ApiClient client, String query) {
-    Response response =
-        client.sendJson("GET", "/v1/rollups/totals" + query, "", Waiting.DEFAULT_TIMEOUT);
+    Response response = sendQuery(client, query);
     return response.status() == 200 ? response.getRows() : "";
   }
 

@@ -45,6 +45,7 @@ public final class ServeService {
   private final Cluster cluster;
   private final long checkpointIntervalMillis;
   private final ReadableViews views;
+  private final GapFallback gapFallback;
   private final ShardReplicator replicator;
   private final Checkpointer checkpointer;
   private final SegmentPrefetcher prefetcher;
@@ -59,6 +60,7 @@ public final class ServeService {
     this.cluster = cluster;
     this.checkpointIntervalMillis = checkpointIntervalMillis;
     views = new ReadableViews(cluster);
+    gapFallback = new GapFallback(cluster);
     CheckpointCatalog catalog = new CheckpointCatalog(cluster, storage.directory());
     RollupMemory memory =
         new RollupMemory(cluster.environment(), cluster.memory(), storage.maxHeapBytes());
@@ -170,10 +172,12 @@ public final class ServeService {
     Supplier<CompletableFuture<Answer>> reader =
         () -> {
           ReadOptions resolved = views.resolveTag(requestViews, options);
-          Answer inline = tryReadInline(queries, resolved);
+          Answer inline =
+              tryReadInline(queries, gapFallback.resolveOptions(requestViews, resolved));
           return inline != null
               ? retain(inline)
-              : readOrExport(queries, resolved, executor, context, snapshotListener);
+              : readOutsideGaps(
+                  queries, requestViews, resolved, executor, context, snapshotListener);
         };
     // A tag can be deleted and created again, so only the end of the log tells its snapshot.
     return options.tag().isPresent()
@@ -199,12 +203,42 @@ public final class ServeService {
     RequestContext context = contextSupplier.get();
     return (hasTag
             ? read(queries, options, executor, context)
-            : readOrExport(queries, options, executor, context, _ -> {}))
+            : readOutsideGaps(
+                queries,
+                Lists.transform(queries, Query::view),
+                options,
+                executor,
+                context,
+                _ -> {}))
         .thenApply(answer -> encoder.apply(answer, () -> context));
   }
 
   public ScanPool getScanPool() {
     return readContext.scanPool();
+  }
+
+  /** A gap may open, or the snapshot before it may expire, during the first attempt. */
+  private CompletableFuture<Answer> readOutsideGaps(
+      List<Query> queries,
+      List<View> requestViews,
+      ReadOptions options,
+      Executor executor,
+      RequestContext context,
+      LongConsumer snapshotListener) {
+    ReadOptions first = gapFallback.resolveOptions(requestViews, options);
+    CompletableFuture<Answer> read =
+        readOrExport(queries, first, executor, context, snapshotListener);
+    if (options.fixesSnapshot() || cluster.state().getSources().gaps().isEmpty()) {
+      return read;
+    }
+    return read.exceptionallyComposeAsync(
+        failure -> {
+          ReadOptions second = gapFallback.resolveOptions(requestViews, options);
+          return second.equals(first)
+              ? CompletableFuture.failedFuture(failure)
+              : readOrExport(queries, second, executor, context, snapshotListener);
+        },
+        executor);
   }
 
   private CompletableFuture<Answer> readOrExport(
@@ -220,7 +254,7 @@ public final class ServeService {
         (query, partOptions, partContext) ->
             readCoordinated(
                 List.of(query),
-                partOptions.tag().isPresent() ? options : partOptions,
+                partOptions.snapshot().isPresent() ? partOptions : options,
                 executor,
                 partContext,
                 snapshotListener);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * min_snapshot is later. A read without min_snapshot, or with max_staleness_ms, gets the newest.
  */
 public final class SnapshotSelector {
-  private static final long VISIBILITY_LIMIT_MILLIS = 10_000;
+  static final long VISIBILITY_LIMIT_MILLIS = 10_000;
 
   record Selection(long snapshotId, long commitTimeMillis) {}
 
