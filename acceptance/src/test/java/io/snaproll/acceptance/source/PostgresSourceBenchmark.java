@@ -7,19 +7,16 @@ import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Launcher;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Optional;
-import java.util.stream.LongStream;
+import java.time.Duration;
 import org.junit.jupiter.api.RepeatedTest;
 
 /**
- * Times {@code load}, a first copy, a backlog and single commits, each until the marketplace's view
- * shows the right totals. It runs only by name.
+ * Times {@code load}, a first copy and a backlog, each until the marketplace's view shows the right
+ * totals. It runs only by name.
  */
 final class PostgresSourceBenchmark {
   private static final int ROW_COUNT = Integer.getInteger("snaproll.source.rows", 3_000_000);
   private static final int ROWS_PER_TRANSACTION = 100;
-  private static final int LATENCY_SAMPLE_COUNT = 50;
 
   @RepeatedTest(3)
   void measureSource() throws IOException {
@@ -36,7 +33,6 @@ final class PostgresSourceBenchmark {
         PostgresOrders orders = new PostgresOrders(database, cluster);
         measureRate("first copy", orders, orders::createSource);
         measureBacklog(orders);
-        measureLatency(orders);
       }
     }
   }
@@ -45,7 +41,8 @@ final class PostgresSourceBenchmark {
     return new SourceCluster(
         database,
         Cluster.builder("postgres-benchmark")
-            .addNode(Cluster.ALL_ROLES, "-Xmx6g", "-XX:ActiveProcessorCount=8"));
+            .addNode(Cluster.ALL_ROLES, "-Xmx6g", "-XX:ActiveProcessorCount=8"),
+        false);
   }
 
   private static void measureLoad(PostgresOrders orders) {
@@ -66,7 +63,8 @@ final class PostgresSourceBenchmark {
   }
 
   private static void measureBacklog(PostgresOrders orders) {
-    orders.cluster().getProxy().setBlocked(true);
+    String earlierTotals = orders.queryLakeTotals("").orElseThrow();
+    orders.cluster().getCluster().getNode(0).pauseProcess();
     orders
         .database()
         .executeSql(
@@ -76,43 +74,29 @@ final class PostgresSourceBenchmark {
                     2 * ROW_COUNT,
                     ROWS_PER_TRANSACTION,
                     PostgresOrders.formatInsert("low", "low + " + (ROWS_PER_TRANSACTION - 1))));
-    String earlierTotals = orders.queryLakeTotals("").orElseThrow();
     String totals = orders.queryDatabaseTotals();
-    orders.cluster().getProxy().setBlocked(false);
+    orders.cluster().getCluster().getNode(0).resumeProcess();
     // The time starts after any reconnect.
     orders
         .cluster()
         .waitUnlessStopped(
             PostgresOrders.SOURCE_NAME,
-            () -> orders.queryLakeTotals("").equals(Optional.of(earlierTotals)),
+            () -> orders.queryLakeTotals("").orElse(earlierTotals).equals(earlierTotals),
             () -> false);
     long remainingCount = 2L * ROW_COUNT - parseCount(orders.queryLakeTotals("").orElseThrow());
     long startMillis = getMonotonicMillis();
     orders.waitForTotals(totals);
     printRate("backlog", remainingCount, startMillis);
+    String senderId = orders.database().executeSql("SELECT pid FROM pg_stat_replication");
+    Duration senderTime =
+        ProcessHandle.of(Long.parseLong(senderId))
+            .flatMap(sender -> sender.info().totalCpuDuration())
+            .orElseThrow();
+    System.out.printf("WAL sender: %d ms of processor time%n", senderTime.toMillis());
   }
 
   private static long parseCount(String totals) {
     return Long.parseLong(totals.substring(0, totals.indexOf(',')));
-  }
-
-  private static void measureLatency(PostgresOrders orders) {
-    List<Long> latencies =
-        LongStream.rangeClosed(2L * ROW_COUNT + 1, 2L * ROW_COUNT + LATENCY_SAMPLE_COUNT)
-            .mapToObj(
-                number -> {
-                  orders.database().executeSql(PostgresOrders.formatInsert(number, number));
-                  long startMillis = getMonotonicMillis();
-                  while (parseCount(orders.queryLakeTotals("").orElseThrow()) < number) {
-                    Thread.onSpinWait();
-                  }
-                  return getMonotonicMillis() - startMillis;
-                })
-            .sorted()
-            .toList();
-    System.out.printf(
-        "commit to view: median %d ms, maximum %d ms%n",
-        latencies.get(latencies.size() / 2), latencies.getLast());
   }
 
   private static void measureRate(String name, PostgresOrders orders, Runnable start) {

@@ -38,10 +38,18 @@ final class SourceCluster implements AutoCloseable {
 
   /** {@code builder} has the nodes. */
   SourceCluster(SourceDatabase database, Cluster.Builder builder) throws IOException {
+    this(database, builder, true);
+  }
+
+  /** A benchmark bypasses the proxy, which changes the packets and takes processor time. */
+  SourceCluster(SourceDatabase database, Cluster.Builder builder, boolean usesProxy)
+      throws IOException {
     this.database = database;
     proxy = new DatabaseProxy(database);
     Path connectionFile = database.directory.resolve("shop_db.properties");
-    Files.writeString(connectionFile, database.formatConnectionFile(proxy.getPort()));
+    Files.writeString(
+        connectionFile,
+        database.formatConnectionFile(usesProxy ? proxy.getPort() : database.getActivePort()));
     try {
       cluster =
           builder

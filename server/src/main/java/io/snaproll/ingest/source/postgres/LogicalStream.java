@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogicalStream implements ChangeStream {
   private static final long HEARTBEAT_INTERVAL_NANOS = SECONDS.toNanos(5);
-  private static final int DATA_HEADER_BYTES = 25;
 
   private enum State {
     /** The next transaction must be that of the start position. */
@@ -142,7 +141,7 @@ final class LogicalStream implements ChangeStream {
       }
       if (message.get(0) == WalReceiver.KEEPALIVE) {
         deliveredLsn = Math.max(deliveredLsn, message.getLong(1));
-      } else if (message.position(DATA_HEADER_BYTES).get() == 'B') {
+      } else if (message.position(WalReceiver.DATA_HEADER_BYTES).get() == 'B') {
         long lsn = message.getLong();
         long timeMicros = message.getLong();
         Commit commit = new Commit(lsn, message.getInt(), timeMicros);
@@ -168,7 +167,7 @@ final class LogicalStream implements ChangeStream {
       if (message == null || message.get(0) == WalReceiver.KEEPALIVE) {
         continue;
       }
-      byte type = message.position(DATA_HEADER_BYTES).get();
+      byte type = message.position(WalReceiver.DATA_HEADER_BYTES).get();
       switch (type) {
         case 'I', 'U', 'D' -> {
           int oid = message.getInt();

@@ -1,6 +1,8 @@
 package io.snaproll.ingest.source.postgres;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.snaproll.ingest.source.SourceStoppedException;
@@ -25,10 +27,12 @@ import org.postgresql.copy.CopyDual;
  */
 final class WalReceiver implements AutoCloseable {
   static final byte KEEPALIVE = 'k';
+  static final int DATA_HEADER_BYTES = 25;
 
   private static final int QUEUE_BYTES = 8 << 20;
   private static final int MESSAGE_OVERHEAD_BYTES = 64;
   private static final int KEEPALIVE_REPLY_OFFSET = 17;
+  private static final int SEND_TIME_OFFSET = 17;
   private static final int STATUS_BYTES = 34;
   private static final long STATUS_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final byte[] END_OF_STREAM = {};
@@ -36,6 +40,7 @@ final class WalReceiver implements AutoCloseable {
   private final Session session;
   private final CopyDual copy;
   private final CopyReader reader;
+  private final ReadPacer pacer = new ReadPacer();
   private final Thread thread;
   private final BlockingQueue<byte[]> queue = new LinkedBlockingQueue<>();
   private final Semaphore freeBytes = new Semaphore(QUEUE_BYTES);
@@ -103,11 +108,24 @@ final class WalReceiver implements AutoCloseable {
           sendStatus(receivedLsn);
         }
         queue.add(message);
+        if (message[0] != KEEPALIVE) {
+          pauseForBacklog(ByteBuffer.wrap(message));
+        }
       }
     } catch (IOException | SQLException | InterruptedException | RuntimeException e) {
       failure = e;
     } finally {
       queue.add(END_OF_STREAM);
+    }
+  }
+
+  private void pauseForBacklog(ByteBuffer message) throws InterruptedException {
+    if (message.get(DATA_HEADER_BYTES) == 'B') {
+      pacer.beginTransaction(message.getLong(DATA_HEADER_BYTES + 1 + Long.BYTES));
+    }
+    if (pacer.shouldPause(
+        message.getLong(SEND_TIME_OFFSET), NANOSECONDS.toMicros(System.nanoTime()))) {
+      MICROSECONDS.sleep(ReadPacer.PAUSE_MICROS);
     }
   }
 
