@@ -38,13 +38,17 @@ Only a copy into tables without events skips the disk.
 A copy that starts again reads a later state, so the gap records the first part of the write that ends it, and only tags after that part get a companion.
 A request is redirected only if all its views read nothing but the source's tables. SQL reads its first view at the tag and the others at that answer's snapshot, so it passes all its views along.
 
-## Why a plain read in a gap still gets 503
+## A plain read in a gap
 
-The snapshot before the gap stays retained for a minute, and `snapshot=S` reads it. Choosing it automatically was judged by reading, and not built:
+It got 503 at first. The objection to choosing the snapshot before the gap was that the inline reader, the coordinator, forwarding and the scan cache would each need an upper bound. That was wrong:
+all four already serve `snapshot=S`, so `GapFallback` only rewrites the read's options. It does so until the shards have passed the gap, not only the log, since merging the parts takes longer than writing them.
 
-- Any read of another view during the gap raises the session's `min_snapshot` past it. The dashboard and every SQL session send that token, so the users with mixed pages would still get 503.
-- A mixed page would show other tables up to 10 s stale although they are current.
-- The inline reader, the coordinator, forwarding and the scan cache each choose the newest snapshot, and share answers on that assumption. All four would need an upper bound.
+| case | decision |
+| --- | --- |
+| The gap of a first copy | 503. The snapshot before it is no state of the database, so a gap records whether it follows a position. |
+| A session has read another view in the gap | 503. Answering below `min_snapshot` would break a promise, and labelling old rows with a later id would give two answers for one snapshot. |
+| A page also reads other tables | The default limit of 10 s applies, since those have newer rows. |
+| The write outlasts the retention | 503. Holding the snapshot would need a pin that follows the source through failovers. Not built. |
 
 ## Bounded state
 
