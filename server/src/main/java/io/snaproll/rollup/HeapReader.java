@@ -140,6 +140,9 @@ final class HeapReader extends TableReader {
   @Override
   int @Nullable [] trySelectSeries(
       SeriesFilter filter, @Nullable DimensionValue value, int maxCount) {
+    if (value != null && filter.fixesOtherDimensions(layout())) {
+      return catalog.findOneSeries(filter, value, maxCount);
+    }
     return value != null
         ? catalog.findSeries(filter.indexedDimension(), value, maxCount)
         : catalog.seriesCount() <= maxCount ? catalog.listSeries() : null;

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,7 @@ final class LayeredReader extends TableReader {
   @Override
   public int[] selectSeries(SeriesFilter filter, DimensionValue shardValue) {
     IntArrayList selected = new IntArrayList();
-    addBaseSeries(shardValue, Integer.MAX_VALUE, selected::add);
+    addBaseSeries(StoredKeys.encodePrefix(shardValue), Integer.MAX_VALUE, selected::add);
     return retainMatches(
         addOverlaySeries(overlay.selectSeries(filter, shardValue), selected), filter);
   }
@@ -188,9 +189,9 @@ final class LayeredReader extends TableReader {
     boolean leading = dimension == StoredKeys.findLeadingDimension(layout());
     int[] overlaySeries = overlay.trySelectSeries(filter, value, maxCount);
     IntArrayList selected = new IntArrayList();
-    boolean resolved = leading && value != null && tryResolveSeries(value, selected);
-    if (overlaySeries == null
-        || (!resolved && !addBaseSeries(leading ? value : null, maxCount, selected::add))) {
+    byte[] prefix = leading && value != null ? encodePrefix(filter, value) : null;
+    boolean resolved = prefix != null && tryResolveSeries(prefix, selected);
+    if (overlaySeries == null || (!resolved && !addBaseSeries(prefix, maxCount, selected::add))) {
       return null;
     }
     if (value != null && !leading) {
@@ -364,10 +365,23 @@ final class LayeredReader extends TableReader {
   }
 
   /**
-   * Adds the series that have {@code leadingValue}, with one lookup in each layer, if they are few.
+   * Returns the start of the keys that match with {@code leadingValue}, which may be a whole key.
    */
-  private boolean tryResolveSeries(DimensionValue leadingValue, IntArrayList selected) {
-    byte[] prefix = StoredKeys.encodePrefix(leadingValue);
+  private byte[] encodePrefix(SeriesFilter filter, DimensionValue leadingValue) {
+    return filter.fixesOtherDimensions(layout())
+        ? StoredKeys.encodeKey(
+            layout(),
+            dimension ->
+                dimension == filter.indexedDimension()
+                    ? leadingValue
+                    : Objects.requireNonNull(filter.findSingleValue(dimension)))
+        : StoredKeys.encodePrefix(leadingValue);
+  }
+
+  /**
+   * Adds the series whose keys have {@code prefix}, with one lookup in each layer, if they are few.
+   */
+  private boolean tryResolveSeries(byte[] prefix, IntArrayList selected) {
     List<ResolvedSeries> found = new ArrayList<>();
     for (int i = 0; i < layerCount; i++) {
       int layer = i;
@@ -405,7 +419,7 @@ final class LayeredReader extends TableReader {
   private void visitBaseSeries(SeriesFilter filter, IntConsumer visitor) {
     if (filter.listsShardValues()) {
       for (DimensionValue value : filter.values()) {
-        addBaseSeries(value, Integer.MAX_VALUE, visitor);
+        addBaseSeries(StoredKeys.encodePrefix(value), Integer.MAX_VALUE, visitor);
       }
     } else {
       addBaseSeries(null, Integer.MAX_VALUE, visitor);
@@ -413,12 +427,10 @@ final class LayeredReader extends TableReader {
   }
 
   /**
-   * Adds the series that have {@code leadingValue}, or all if it is null. Returns false instead of
+   * Adds the series whose keys have {@code prefix}, or all if it is null. Returns false instead of
    * examining more than {@code maxCount} of one layer.
    */
-  private boolean addBaseSeries(
-      @Nullable DimensionValue leadingValue, int maxCount, IntConsumer selected) {
-    byte[] prefix = leadingValue == null ? null : StoredKeys.encodePrefix(leadingValue);
+  private boolean addBaseSeries(byte @Nullable [] prefix, int maxCount, IntConsumer selected) {
     for (int layer = 0; layer < layerCount; layer++) {
       SegmentTable table = base.layers().get(layer);
       int from = prefix == null ? 0 : table.findPrefixBound(prefix, false);

@@ -2,7 +2,9 @@ package io.snaproll.rollup;
 
 import static com.google.common.math.LongMath.saturatedAdd;
 import static io.snaproll.rollup.SeriesBounds.MAX_LEADER_COUNT;
+import static java.util.Objects.requireNonNull;
 
+import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.PageSlices.Slice;
 import io.snaproll.rollup.segment.RoundedBounds;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -35,7 +37,7 @@ public final class LeaderSelector {
 
   private final SeriesFilter filter;
   private final int accumulatorIndex;
-  private final SeriesPruner pruner;
+  private final @Nullable SeriesPruner pruner;
   private final int fromPartition;
   private final int toPartition;
   private final IntArrayList selected = new IntArrayList();
@@ -48,16 +50,28 @@ public final class LeaderSelector {
   /** The failures of {@link LayeredRanking#findCandidates}, less its successes. */
   private int layeredFailureExcess;
 
-  /** {@code reader} is one of the query's readers, all of which are open. */
+  /**
+   * {@code reader} is one of the query's readers, all of which are open. Only the leaders of the
+   * heap need no {@code pruner}.
+   */
   public LeaderSelector(
-      TableReader reader, SeriesFilter filter, int accumulatorIndex, SeriesPruner pruner) {
+      TableReader reader,
+      SeriesFilter filter,
+      int accumulatorIndex,
+      @Nullable SeriesPruner pruner) {
     this.pruner = pruner;
     this.filter = filter;
     this.accumulatorIndex = accumulatorIndex;
     TableLayout layout = reader.layout();
-    boolean oneUnit = filter.hasOneUnit(layout);
-    fromPartition = oneUnit ? layout.units().getPartition(filter.values()[0]) : 0;
-    toPartition = oneUnit ? fromPartition + 1 : layout.units().countPartitions();
+    DimensionValue unit = filter.findSingleValue(layout.findUnitDimension());
+    fromPartition = unit != null ? layout.units().getPartition(unit) : 0;
+    toPartition = unit != null ? fromPartition + 1 : layout.units().countPartitions();
+  }
+
+  /** Returns the matching leaders of a table on the heap, whatever dimensions the filter lists. */
+  static Leaders findAllLeaders(HeapReader reader, SeriesFilter filter, int accumulatorIndex) {
+    return new LeaderSelector(reader, filter, accumulatorIndex, null)
+        .findHeapLeaders(reader, Long.MIN_VALUE);
   }
 
   /** Returns a total that no matching series exceeds. */
@@ -95,7 +109,7 @@ public final class LeaderSelector {
         return series;
       }
     }
-    return pruner.findCandidates(reader, threshold);
+    return requireNonNull(pruner).findCandidates(reader, threshold);
   }
 
   private LayeredRanking createRanking(LayeredReader reader) {
@@ -103,7 +117,7 @@ public final class LeaderSelector {
         reader,
         filter,
         accumulatorIndex,
-        new OverlayTerms(reader.overlay(), accumulatorIndex, this, pruner));
+        new OverlayTerms(reader.overlay(), accumulatorIndex, this, requireNonNull(pruner)));
   }
 
   private long findHeapBound(HeapReader reader) {

@@ -75,6 +75,30 @@ final class SeriesCatalog {
     return series;
   }
 
+  int countSeries(int dimension, DimensionValue value) {
+    int list = columns[dimension].findList(value);
+    return list == DimensionColumn.NO_LIST ? 0 : columns[dimension].countSeries(list, seriesCount);
+  }
+
+  /**
+   * Like {@link #findSeries} for a filter that {@link SeriesFilter#fixesOtherDimensions}, which
+   * stops at the match. The series whose previous time is NULL is nearly always a shard value's
+   * first.
+   */
+  int @Nullable [] findOneSeries(SeriesFilter filter, DimensionValue value, int maxCount) {
+    DimensionColumn column = columns[filter.indexedDimension()];
+    int list = column.findList(value);
+    int count = list == DimensionColumn.NO_LIST ? 0 : column.countSeries(list, seriesCount);
+    int[] series = new int[1];
+    for (int position = 0; position < Math.min(count, maxCount); position++) {
+      series[0] = column.getSeriesIndex(list, position);
+      if (retainMatches(series, filter.filters(), filter.indexedDimension()).length > 0) {
+        return series;
+      }
+    }
+    return count > maxCount ? null : IntArrays.EMPTY_ARRAY;
+  }
+
   int[] selectSeries(SeriesFilter filter) {
     int dimension = filter.indexedDimension();
     int[] series = dimension < 0 ? listSeries() : readLists(filter);
@@ -116,14 +140,18 @@ final class SeriesCatalog {
   }
 
   /** Returns those of {@code series} that match; it may reuse the array. */
+  @SuppressWarnings("ReferenceEquality") // Equal values of a column share one instance.
   int[] retainMatches(int[] series, @Nullable DimensionFilter[] filters, int skippedDimension) {
     int count = series.length;
     for (int dimension : layout.seriesDimensions()) {
       DimensionFilter filter = filters[dimension];
       if (filter != null && dimension != skippedDimension) {
         int matchCount = 0;
+        DimensionValue lastMatch = null;
         for (int i = 0; i < count; i++) {
-          if (filter.matches(getValue(dimension, series[i]))) {
+          DimensionValue value = getValue(dimension, series[i]);
+          if (value == lastMatch || filter.matches(value)) {
+            lastMatch = value;
             series[matchCount++] = series[i];
           }
         }

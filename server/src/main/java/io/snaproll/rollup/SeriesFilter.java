@@ -77,6 +77,25 @@ public final class SeriesFilter {
     return values.length == 1 && indexedDimension == layout.findUnitDimension();
   }
 
+  /** Returns the one value that a dimension's filter lists, or null, as for a dimension of -1. */
+  @Nullable DimensionValue findSingleValue(int dimension) {
+    return dimension >= 0
+            && filters[dimension] instanceof DimensionFilter.ValueList(DimensionValue[] listed)
+            && listed.length == 1
+        ? listed[0]
+        : null;
+  }
+
+  /** Returns whether there are dimensions besides the indexed one, and each has one value. */
+  boolean fixesOtherDimensions(TableLayout layout) {
+    for (int dimension : layout.seriesDimensions()) {
+      if (dimension != indexedDimension && findSingleValue(dimension) == null) {
+        return false;
+      }
+    }
+    return layout.seriesDimensions().length > 1;
+  }
+
   public View view() {
     return view;
   }

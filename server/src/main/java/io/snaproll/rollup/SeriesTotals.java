@@ -72,6 +72,11 @@ final class SeriesTotals {
         || (flags[position] != 0 && totals[position] >= min && totals[position] <= max);
   }
 
+  /** Returns the total of a series, or 0 if it is unknown. */
+  long getKnownTotal(int position) {
+    return flags[position] >= UNKNOWN ? 0 : totals[position];
+  }
+
   /** Drops the result of {@link #sumSeries}. */
   void clearTotals() {
     totals = LongArrays.EMPTY_ARRAY;

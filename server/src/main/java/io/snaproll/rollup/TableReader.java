@@ -144,7 +144,8 @@ public abstract sealed class TableReader permits HeapReader, LayeredReader {
 
   /**
    * Returns the series that have {@code value} in the filter's indexed dimension, or all if it has
-   * none. Returns null instead of examining more than {@code maxCount}.
+   * none. It may omit those that do not match. Returns null instead of examining more than {@code
+   * maxCount}.
    */
   abstract int @Nullable [] trySelectSeries(
       SeriesFilter filter, @Nullable DimensionValue value, int maxCount);

@@ -4,9 +4,11 @@ import io.snaproll.change.DimensionValue;
 import io.snaproll.common.RequestException;
 import io.snaproll.query.plan.Query;
 import io.snaproll.query.plan.QueryCost;
+import io.snaproll.query.plan.RowOrder;
 import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.SeriesSelection;
 import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.TopSeriesSelector;
 import io.snaproll.runtime.WorkLimits;
 import java.util.Arrays;
 import java.util.List;
@@ -20,8 +22,7 @@ public final class PointQuery {
   private static final int MAX_EXAMINED_SERIES_COUNT = 1_024;
 
   private final Query query;
-  private final ShardSet shards;
-  private final long snapshotId;
+  private final SeriesFilter filter;
   private final SeriesSelection[] selections;
 
   /** The dimension of which each selection has one of {@code listedValues}, or -1. */
@@ -33,14 +34,11 @@ public final class PointQuery {
 
   private PointQuery(
       Query query,
-      ShardSet shards,
-      long snapshotId,
       SeriesFilter filter,
       DimensionValue[] listedValues,
       SeriesSelection[] selections) {
     this.query = query;
-    this.shards = shards;
-    this.snapshotId = snapshotId;
+    this.filter = filter;
     this.selections = selections;
     this.listedValues = listedValues;
     listedDimension = filter.indexedDimension();
@@ -78,17 +76,35 @@ public final class PointQuery {
     }
     SeriesSelection[] selections =
         SeriesSelection.selectByValue(
-            sources, values, filter, snapshotId, MAX_EXAMINED_SERIES_COUNT);
+            sources,
+            values,
+            filter,
+            snapshotId,
+            MAX_EXAMINED_SERIES_COUNT,
+            hasOneShardValue && values.length == 1 ? createRanking(query, filter) : null);
     if (selections == null) {
       return null;
     }
-    PointQuery plan = new PointQuery(query, shards, snapshotId, filter, values, selections);
+    PointQuery plan = new PointQuery(query, filter, values, selections);
     boolean isCheap =
         plan.seriesCount <= maxSeriesCount
             || (hasOneShardValue
                 && QueryCost.isCheapForOneShardValue(
                     query, plan.seriesCount, selections[0].reader().countTimeBuckets()));
     return isCheap ? plan : null;
+  }
+
+  /** Returns null unless each row is a series, and the query wants a few by a descending sum. */
+  private static @Nullable TopSeriesSelector createRanking(Query query, SeriesFilter filter) {
+    RowOrder.Key key = QueryExecutor.findBoundedMeasure(query);
+    return key != null
+            && key.descending()
+            && query.limit() > 0
+            && query.limit() <= QueryExecutor.MAX_CHEAP_RANKING_LIMIT
+            && !query.isByTime()
+            && query.hasSeriesLocalRows()
+        ? new TopSeriesSelector(filter, key.column().index(), (int) query.limit())
+        : null;
   }
 
   /** Returns whether the shards include all that the query needs. */
@@ -109,7 +125,9 @@ public final class PointQuery {
     return result != null
         ? result
         : OrderedRows.merge(
-            query, List.of(shards.execute(query, snapshotId, WorkLimits.NONE)), WorkLimits.NONE);
+            query,
+            List.of(QueryExecutor.readSelections(query, filter, selections)),
+            WorkLimits.NONE);
   }
 
   /** Returns null unless the order of the rows follows from that of the series and blocks. */

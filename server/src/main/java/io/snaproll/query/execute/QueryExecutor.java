@@ -10,6 +10,7 @@ import io.snaproll.rollup.LeaderSelector;
 import io.snaproll.rollup.ScanMemory;
 import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.SeriesPruner;
+import io.snaproll.rollup.SeriesSelection;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.TableReader;
@@ -35,7 +36,7 @@ final class QueryExecutor {
 
   private static final long MAX_BYTES_PER_KEPT_ROW = 1_024;
 
-  private static final int MAX_CHEAP_RANKING_LIMIT = 100;
+  static final int MAX_CHEAP_RANKING_LIMIT = 100;
   private static final int MAX_CHEAP_RANKING_BUCKET_COUNT = 128;
   private static final int MAX_CHEAP_RANKING_SERIES_COUNT = 8_192;
 
@@ -142,6 +143,23 @@ final class QueryExecutor {
     return new PartialResult(executor.rows);
   }
 
+  /** Returns the rows of a point query's series, in any order and without a limit. */
+  static PartialResult readSelections(
+      Query query, SeriesFilter filter, SeriesSelection[] selections) {
+    Rows rows = new Rows(query, WorkLimits.NONE);
+    QueryExecutor executor = new QueryExecutor(query, filter, rows, WorkLimits.NONE);
+    if (selections.length == 1) {
+      executor.addRows(selections[0].reader(), selections[0].series());
+    } else {
+      Aggregator aggregator = new Aggregator(rows, false);
+      for (SeriesSelection selection : selections) {
+        executor.aggregateSeries(selection.reader(), splitSeries(selection.series()), aggregator);
+      }
+      rows.retainRows(0, rows::hasLiveRows);
+    }
+    return new PartialResult(rows);
+  }
+
   /** A failed row could belong to the result even where a limit or a bound would skip its cell. */
   private static void checkCells(TableReader reader, SeriesFilter filter, WorkLimits limits) {
     if (reader.hasFailedRows()) {
@@ -156,7 +174,7 @@ final class QueryExecutor {
   }
 
   /** Returns the first column of the order if it is a sum of cells, which their bounds limit. */
-  private static RowOrder.@Nullable Key findBoundedMeasure(Query query) {
+  static RowOrder.@Nullable Key findBoundedMeasure(Query query) {
     RowOrder.Key key = query.order().findLeadingMeasure();
     Measure.Rule rule = key == null ? null : key.column().measure().rule();
     return rule == Measure.Rule.SUM || rule == Measure.Rule.DISTINCT_COUNT ? key : null;

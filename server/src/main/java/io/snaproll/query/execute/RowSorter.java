@@ -12,8 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link RowOrder} to {@link Rows}. */
 record RowSorter(RowOrder rowOrder) {
+  private static final int MAX_SELECTED_ROW_COUNT = 16;
+
   /** Returns the indexes of the first {@code limit} rows, in order. */
   int[] sort(Rows rows, long limit, WorkLimits limits) {
+    if (rowOrder.hasMeasure() && limit <= MAX_SELECTED_ROW_COUNT && limit < rows.size() / 2) {
+      return selectFirstRows(rows, (int) limit, limits);
+    }
     int[] indexes = rowOrder.hasMeasure() || rows.size() < 2 ? null : sortByRanks(rows, limits);
     if (indexes == null) {
       indexes = new int[rows.size()];
@@ -26,6 +31,23 @@ record RowSorter(RowOrder rowOrder) {
           });
     }
     return limit < indexes.length ? Arrays.copyOf(indexes, (int) limit) : indexes;
+  }
+
+  /** Keeps the first rows so far in order; most rows take one comparison, with the last of them. */
+  private int[] selectFirstRows(Rows rows, int count, WorkLimits limits) {
+    int[] first = new int[count];
+    for (int row = 0; row < rows.size() && count > 0; row++) {
+      limits.checkActivePeriodically();
+      int index = Math.min(row, count);
+      while (index > 0 && compare(rows, row, rows, first[index - 1]) < 0) {
+        index--;
+      }
+      if (index < count) {
+        System.arraycopy(first, index, first, index + 1, count - index - 1);
+        first[index] = row;
+      }
+    }
+    return first;
   }
 
   int compare(Rows rows, int left, Rows rightRows, int right) {
