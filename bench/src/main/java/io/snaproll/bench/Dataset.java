@@ -24,6 +24,10 @@ record Dataset(
     return ProcessGroup.readResource("/marketplace.sql");
   }
 
+  static String readNormalizedSchema() {
+    return ProcessGroup.readResource("/normalized.sql");
+  }
+
   static Dataset createStandard(
       Marketplace marketplace, HistorySize history, SplittableRandom random) {
     Orders orders = new Orders(random.nextLong(), marketplace, history);
@@ -49,7 +53,7 @@ record Dataset(
     var rows = new NormalizedRows(random.nextLong(), marketplace, productCount, historyOrderCount);
     return new Dataset(
         marketplace,
-        View.removeOtherViews(ProcessGroup.readResource("/normalized.sql"), views),
+        View.removeOtherViews(readNormalizedSchema(), views),
         views,
         new NormalizedEncoder(rows),
         new NormalizedGenerator(rows, random.split(), System::nanoTime),

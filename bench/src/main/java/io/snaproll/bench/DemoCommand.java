@@ -10,8 +10,8 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +32,7 @@ import tools.jackson.databind.JsonNode;
 final class DemoCommand implements Callable<Integer> {
   private static final int DEMO_CLUSTER_SIZE = 3;
   private static final int HISTORY_EVENT_COUNT = 100_000;
+  private static final int HISTORY_EVENTS_PER_REQUEST = 25_000;
   private static final int EVENT_RATE = 200;
   private static final int REQUEST_RATE = 4;
   private static final Duration TILE_INTERVAL = Duration.ofSeconds(2);
@@ -58,14 +59,26 @@ final class DemoCommand implements Callable<Integer> {
       description = "Stops after streaming this long, such as 30s. Default: on Ctrl-C.")
   private @Nullable Duration duration;
 
+  @Option(
+      names = "--workload",
+      description = "The schema: standard, or normalized with joins and views on views.")
+  private WorkloadKind workloadKind = WorkloadKind.STANDARD;
+
   @Mixin private final Launcher launcher = new Launcher();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    Main.requireOption(
+        spec,
+        workloadKind != WorkloadKind.PRODUCTION,
+        "--workload=production must be standard or normalized");
+    boolean isNormalized = workloadKind == WorkloadKind.NORMALIZED;
+    DemoEvents events =
+        isNormalized ? new NormalizedDemoEvents(HISTORY_EVENT_COUNT) : new StandardDemoEvents();
     PrintWriter out = spec.commandLine().getOut();
     List<URI> nodeUrls = ProcessGroup.listFreeNodeUrls(firstPort, DEMO_CLUSTER_SIZE);
     RunMonitor monitor = new RunMonitor();
-    Marketplace marketplace = DemoEvents.createMarketplace(LocalDate.now(ZoneOffset.UTC));
+    Marketplace marketplace = DemoEvents.createMarketplace(1, events.getToday());
     try (ProcessGroup processes = new ProcessGroup(monitor);
         ClusterClient cluster =
             new ClusterClient(
@@ -80,22 +93,27 @@ final class DemoCommand implements Callable<Integer> {
               "cluster",
               "--dir=" + clusterDirectory,
               "--port=" + firstPort,
-              "--schema=" + processes.writeSchemaFile(Dataset.readStandardSchema())));
+              "--schema=" + processes.writeSchemaFile(events.readSchema())));
       cluster.awaitReadiness(monitor);
       ApiClient client = cluster.servingClient;
       out.printf(
           "Loading %,d events of %d sellers over %d days...%n",
           HISTORY_EVENT_COUNT, DemoEvents.SELLER_COUNT, DemoEvents.DAY_COUNT);
-      DemoEvents events = new DemoEvents(client);
-      long historyId = events.commitHistory(HISTORY_EVENT_COUNT);
+      long historyId = -1;
+      for (int index = 0; index < HISTORY_EVENT_COUNT / HISTORY_EVENTS_PER_REQUEST; index++) {
+        historyId =
+            commitEvents(client, index, events.encodeHistoryEvents(HISTORY_EVENTS_PER_REQUEST));
+      }
       client.callJson(
           0, "PUT", "/v1/tags/demo-history-" + historyId, "{\"snapshot_id\":" + historyId + "}");
       cluster.awaitVisibility(0, historyId);
-      printExamples(marketplace, nodeUrls, out);
+      printExamples(marketplace, nodeUrls, isNormalized, out);
       openBrowser(nodeUrls.getFirst(), out);
-      Thread stream = Thread.startVirtualThread(monitor.supervise(() -> streamEvents(events)));
+      Thread stream =
+          Thread.startVirtualThread(monitor.supervise(() -> streamEvents(client, events)));
       try {
-        watchCluster(client, monitor, processes, clusterDirectory.resolve("lake").toString(), out);
+        watchCluster(
+            client, events, monitor, processes, clusterDirectory.resolve("lake").toString(), out);
       } finally {
         stream.interrupt();
       }
@@ -104,11 +122,18 @@ final class DemoCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static void streamEvents(DemoEvents events) throws InterruptedException {
-    while (true) {
-      events.commitLiveEvents(EVENT_RATE / REQUEST_RATE);
+  private static void streamEvents(ApiClient client, DemoEvents events)
+      throws InterruptedException {
+    for (long index = 0; true; index++) {
+      commitEvents(client, index, events.encodeLiveEvents(EVENT_RATE / REQUEST_RATE));
       Thread.sleep(1_000 / REQUEST_RATE);
     }
+  }
+
+  /** Returns the commit's snapshot. */
+  private static long commitEvents(ApiClient client, long nodeIndex, byte[] body)
+      throws InterruptedException {
+    return client.postEvents(nodeIndex, UUID.randomUUID().toString(), body).snapshotId();
   }
 
   /** Does nothing without a terminal and a desktop. */
@@ -124,7 +149,8 @@ final class DemoCommand implements Callable<Integer> {
     }
   }
 
-  private static void printExamples(Marketplace marketplace, List<URI> nodeUrls, PrintWriter out) {
+  private static void printExamples(
+      Marketplace marketplace, List<URI> nodeUrls, boolean isNormalized, PrintWriter out) {
     String rollup = "/v1/rollups/" + Tile.VIEW_NAME;
     LocalDate today = LocalDate.ofEpochDay(marketplace.getLastDay());
     String lastWeek = "day.gte=" + today.minusDays(6);
@@ -142,7 +168,7 @@ final class DemoCommand implements Callable<Integer> {
           curl '%s%s?currency=USD&%s&group_by=seller_id&order_by=-net_cents&limit=10'
           # Refunds by reason
           curl '%s/v1/rollups/seller_daily_refunds?group_by=currency,reason&format=csv'
-
+        %s
         Below is today's USD revenue. `verify` recomputes every view from the lake's events
         and compares it with the cluster's answers. Press Ctrl-C to stop.
 
@@ -156,19 +182,43 @@ final class DemoCommand implements Callable<Integer> {
         nodeUrls.get(1),
         rollup,
         lastWeek,
-        nodeUrls.get(2));
+        nodeUrls.get(2),
+        isNormalized ? formatJoinExamples(marketplace, nodeUrls.getFirst(), lastWeek) : "");
+  }
+
+  private static String formatJoinExamples(Marketplace marketplace, URI nodeUrl, String lastWeek) {
+    int sellerId = marketplace.getHotSellerId();
+    return """
+
+      # A seller's top 5 products: items joined to orders
+      curl '%1$s/seller_product_sales?seller_id=%2$d&currency=%3$s&group_by=product_id&order_by=-sales_cents&limit=5'
+      # Its distinct buyers on each day
+      curl '%1$s/seller_daily_buyers?seller_id=%2$d&%4$s'
+      # Revenue by region. Each second a seller's new region or tier restates its history.
+      curl '%1$s/region_daily_revenue?currency=USD&group_by=region&format=csv'
+    """
+        .formatted(
+            nodeUrl + "/v1/rollups",
+            sellerId,
+            Marketplace.CURRENCIES.get(Marketplace.getMainCurrency(sellerId)),
+            lastWeek);
   }
 
   /** Prints tiles and verifies until the duration ends. The last action is always a verify. */
   private void watchCluster(
-      ApiClient client, RunMonitor monitor, ProcessGroup processes, String lake, PrintWriter out)
+      ApiClient client,
+      DemoEvents events,
+      RunMonitor monitor,
+      ProcessGroup processes,
+      String lake,
+      PrintWriter out)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     Duration nextVerify = FIRST_VERIFY_DELAY;
     long snapshotId = -1;
     boolean isOver = false;
     for (int tileIndex = 0; !isOver; tileIndex++) {
-      snapshotId = printTile(client, tileIndex, snapshotId, out);
+      snapshotId = printTile(client, events.getToday(), tileIndex, snapshotId, out);
       monitor.sleep(TILE_INTERVAL);
       Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
       isOver = duration != null && elapsed.compareTo(duration) >= 0;
@@ -181,11 +231,10 @@ final class DemoCommand implements Callable<Integer> {
   }
 
   private static long printTile(
-      ApiClient client, int tileIndex, long minSnapshotId, PrintWriter out)
+      ApiClient client, LocalDate today, int tileIndex, long minSnapshotId, PrintWriter out)
       throws InterruptedException {
     String target =
-        "/v1/rollups/%s?currency=USD&day=%s&group_by=currency"
-            .formatted(Tile.VIEW_NAME, LocalDate.now(ZoneOffset.UTC));
+        "/v1/rollups/%s?currency=USD&day=%s&group_by=currency".formatted(Tile.VIEW_NAME, today);
     long startNanos = System.nanoTime();
     ApiClient.Reply reply = client.query(tileIndex, target, minSnapshotId);
     double latencyMillis = (System.nanoTime() - startNanos) / 1e6;

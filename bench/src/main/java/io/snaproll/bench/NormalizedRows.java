@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -79,14 +80,28 @@ final class NormalizedRows {
   final Marketplace marketplace;
   final int productCount;
   private final long seed;
-  private final int historyOrderCount;
+  private final IntToLongFunction dayByOrderIndex;
 
   /** The first {@code historyOrderCount} orders spread over all days; later ones are today's. */
   NormalizedRows(long seed, Marketplace marketplace, int productCount, int historyOrderCount) {
+    this(
+        seed,
+        marketplace,
+        productCount,
+        orderIndex ->
+            orderIndex < historyOrderCount
+                ? marketplace.getFirstDay()
+                    + (long) orderIndex * marketplace.getDayCount() / historyOrderCount
+                : marketplace.getLastDay());
+  }
+
+  /** {@code dayByOrderIndex} is a pure function that gives each purchase's day. */
+  NormalizedRows(
+      long seed, Marketplace marketplace, int productCount, IntToLongFunction dayByOrderIndex) {
     this.seed = HashCommon.murmurHash3(seed);
     this.marketplace = marketplace;
     this.productCount = productCount;
-    this.historyOrderCount = historyOrderCount;
+    this.dayByOrderIndex = dayByOrderIndex;
   }
 
   /** The rows of sellers, products and rates. */
@@ -157,7 +172,7 @@ final class NormalizedRows {
     SplittableRandom random = createRandom(Table.ORDERS, orderIndex, 1, Purpose.VALUES);
     int sellerId = parties.sellerId();
     int currency = Marketplace.drawCurrency(random, sellerId);
-    long epochSecond = Orders.drawTime(random, computePurchaseDay(orderIndex));
+    long epochSecond = Orders.drawTime(random, dayByOrderIndex.applyAsLong(orderIndex));
     State state = State.PLACED;
     long[] itemCents = new long[countItems(orderIndex)];
     for (int index = 0; index < itemCents.length; index++) {
@@ -210,7 +225,7 @@ final class NormalizedRows {
   /** The refund that the {@link Amendment#REFUND} of {@code version} adds. */
   Refund computeRefund(int orderIndex, int version) {
     SplittableRandom random = createRandom(Table.REFUNDS, orderIndex, version, Purpose.VALUES);
-    long day = computePurchaseDay(orderIndex) + random.nextInt(MAX_REFUND_DELAY_DAYS + 1);
+    long day = dayByOrderIndex.applyAsLong(orderIndex) + random.nextInt(MAX_REFUND_DELAY_DAYS + 1);
     return new Refund(
         Orders.drawTime(random, Math.min(day, marketplace.getLastDay())),
         random.nextInt(Orders.REFUND_REASONS.size() + 1),
@@ -235,13 +250,6 @@ final class NormalizedRows {
       }
       index = random.nextInt(index);
     }
-  }
-
-  private long computePurchaseDay(int orderIndex) {
-    return orderIndex < historyOrderCount
-        ? marketplace.getFirstDay()
-            + (long) orderIndex * marketplace.getDayCount() / historyOrderCount
-        : marketplace.getLastDay();
   }
 
   private long computeItemCents(int orderIndex, int lineNumber, int version) {

@@ -62,7 +62,9 @@ final class SessionGroup {
 
     long getIntervalNanos(TileType type) {
       boolean isScan = type.sellerCount == 0 || type.getTopRowCount() > 0;
-      return (isScan ? marketplaceInterval : sellerInterval).toNanos();
+      // The model has about four times as many groups of products as of revenue.
+      boolean readsProducts = type == TileType.TOP_PRODUCTS || type == TileType.CATEGORY_SERIES;
+      return (isScan ? marketplaceInterval : sellerInterval).toNanos() * (readsProducts ? 4 : 1);
     }
   }
 

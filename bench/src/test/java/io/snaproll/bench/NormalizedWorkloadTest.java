@@ -159,8 +159,7 @@ class NormalizedWorkloadTest {
   private static void loadEvents(Connection connection, String jsonLines) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(
-          ProcessGroup.readResource("/normalized.sql")
-              .replaceAll("WITH \\(.*\\)|MATERIALIZED|GRANT .*", ""));
+          Dataset.readNormalizedSchema().replaceAll("WITH \\(.*\\)|MATERIALIZED|GRANT .*", ""));
     }
     for (var table : KEYS_BY_TABLE.entrySet()) {
       String insert =
