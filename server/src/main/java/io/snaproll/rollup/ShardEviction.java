@@ -24,7 +24,8 @@ public final class ShardEviction {
    * Releases the snapshots before {@code snapshotId}, at which {@code segments} end, unless they
    * are held. Then, while the shard is above {@code maxHeapBytes}, its largest table gets {@code
    * segments} as its base and keeps only the later changes, which gives up the held snapshots too.
-   * A table whose later changes exceed {@code maxCopiedBytes} stays, until a later checkpoint.
+   * So do all tables that have an earlier base, or the disk would keep one chain for each table. A
+   * table whose later changes exceed {@code maxCopiedBytes} stays, until a later checkpoint.
    *
    * @param schema read after {@code segments} were written, because they omit its dropped views
    */
@@ -50,9 +51,14 @@ public final class ShardEviction {
             .toList();
     MappedTables mapped = new MappedTables(segments, snapshotId);
     long sizeBytes = tables.stream().mapToLong(SizedTable::sizeBytes).sum();
+    if (sizeBytes <= maxHeapBytes) {
+      return;
+    }
     for (SizedTable largest : tables.reversed()) {
-      if (sizeBytes <= maxHeapBytes) {
-        return;
+      if (sizeBytes <= maxHeapBytes
+          && largest.slot instanceof Table table
+          && table.listLayers().isEmpty()) {
+        continue;
       }
       // The later changes are not counted: they are no reason to evict a smaller table.
       sizeBytes -= largest.sizeBytes;

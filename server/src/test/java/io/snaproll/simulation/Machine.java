@@ -103,6 +103,10 @@ final class Machine {
   }
 
   /** Returns the snapshot that the node reports to its peers, or -1. */
+  long getSegmentBytes() {
+    return node.getServe().getDiskReserve().getSegmentBytes();
+  }
+
   long getServedSnapshotId() {
     return getCluster().peers().getServeProgress(getCluster().self()).snapshotId();
   }

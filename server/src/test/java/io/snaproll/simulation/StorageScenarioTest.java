@@ -6,6 +6,7 @@ import static io.snaproll.simulation.ScriptedCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.LONG;
 
+import com.google.common.io.MoreFiles;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Member.Role;
@@ -14,7 +15,11 @@ import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.simulation.EventModel.ViewModel;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -182,6 +187,38 @@ class StorageScenarioTest {
       cluster.waitUntil(
           "the tag has its checkpoints", () -> storage.list("checkpoints/").containsAll(lostKeys));
       cluster.readAnswer(node, createRequest(VIEW_NAME, 0, 1L));
+    }
+  }
+
+  @ScriptedTest
+  void diskStaysWithinItsBoundWhileEvictionsReplaceSegments(long seed) throws IOException {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 600_000)) {
+      Machine node = cluster.getNode(0);
+      node.setRollupHeapBytes(200_000);
+      cluster.restartNode(node);
+      Path directory = node.getDisk().getDirectory().resolve("rollups");
+      Map<Path, Long> sizesByFile = new HashMap<>();
+      long maxUsedBytes = 0;
+      long snapshotId = 0;
+
+      for (int i = 0; i < 25; i++) {
+        CompletableFuture<Long> commit = new CompletableFuture<>();
+        cluster.simulation.writes.sendDenseRequest(node, 100 + i, commit::complete);
+        snapshotId = cluster.awaitResult(commit);
+        cluster.scheduler.runFor(2 * SECOND);
+        long usedBytes = 0;
+        for (Path file : MoreFiles.listFiles(directory)) {
+          sizesByFile.put(file, Files.size(file));
+          usedBytes += Files.size(file);
+        }
+        maxUsedBytes = Math.max(maxUsedBytes, usedBytes);
+      }
+
+      long segmentBytes = node.getSegmentBytes();
+      assertThat(sizesByFile.values().stream().mapToLong(size -> size).sum())
+          .isGreaterThan(4 * segmentBytes);
+      assertThat(maxUsedBytes).isLessThan(2 * segmentBytes);
+      cluster.readAnswer(node, createRequest(VIEW_NAME, snapshotId, null));
     }
   }
 

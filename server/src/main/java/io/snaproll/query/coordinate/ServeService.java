@@ -78,7 +78,9 @@ public final class ServeService {
     ScanPool scanPool = new ScanPool(cluster.environment());
     ArchivedShards archivedShards =
         new ArchivedShards(cluster.environment(), cluster.lake(), catalog, checkpointer);
-    prefetcher = new SegmentPrefetcher(catalog, replicator, archivedShards, diskReserve);
+    prefetcher =
+        new SegmentPrefetcher(
+            cluster.environment(), catalog, replicator, archivedShards, diskReserve);
     CoarseTimer timer = new CoarseTimer(cluster.environment());
     LocalReader localReader = new LocalReader(cluster, replicator, archivedShards, scanPool, timer);
     readContext =
@@ -94,7 +96,7 @@ public final class ServeService {
     replicator.start();
     scanCache.start();
     checkpointer.start(checkpointIntervalMillis);
-    prefetcher.start(cluster.environment(), checkpointIntervalMillis, cluster::drawOptionalRefresh);
+    prefetcher.start(checkpointIntervalMillis, cluster::drawOptionalRefresh);
   }
 
   /**

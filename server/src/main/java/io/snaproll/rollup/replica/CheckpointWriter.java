@@ -402,8 +402,7 @@ final class CheckpointWriter {
       try (Arena arena = Arena.ofConfined()) {
         List<Segment> inputs = new ArrayList<>();
         for (SegmentReference reference : chain.subList(from, to)) {
-          inputs.add(segments.openSegment(shardId, reference, arena));
-          inputs.getLast().loadAll();
+          inputs.add(segments.loadSegment(shardId, reference, arena));
         }
         List<SegmentReference> merged =
             createSegment(

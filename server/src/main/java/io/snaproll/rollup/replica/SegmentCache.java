@@ -14,13 +14,17 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
@@ -64,6 +68,11 @@ final class SegmentCache {
   private final Map<Path, Segment> sharedSegments = new ConcurrentHashMap<>();
   private final Map<Path, Long> lastUseMillis = new ConcurrentHashMap<>();
   private final Set<Path> unfinishedFiles = ConcurrentHashMap.newKeySet();
+
+  /** The lake has these files, and a mapping of one outlives its deletion. */
+  private final Set<Path> completeFiles = ConcurrentHashMap.newKeySet();
+
+  private final Queue<WeakReference<Segment>> deletedSegments = new ConcurrentLinkedQueue<>();
   private final Multiset<Long> retentionStartMillis = ConcurrentHashMultiset.create();
   private volatile long nextCollectionMillis = Long.MIN_VALUE;
 
@@ -104,6 +113,8 @@ final class SegmentCache {
       store.putFile(reference.key(), path);
       // Only a check after the upload shows that the disk did not corrupt the bytes that were sent.
       Segment.verifyFile(reference, path);
+      recordUse(reference);
+      completeFiles.add(path);
     } finally {
       recordUse(reference);
       unfinishedFiles.remove(path);
@@ -145,10 +156,21 @@ final class SegmentCache {
     return Segment.open(reference, getPath(reference.key()), origin, arena);
   }
 
+  /** Like {@link #openSegment}, and checks or fetches all of the file. */
+  Segment loadSegment(int shardId, SegmentReference reference, Arena arena) throws IOException {
+    Segment segment = openSegment(shardId, reference, arena);
+    segment.loadAll();
+    completeFiles.add(getPath(reference.key()));
+    return segment;
+  }
+
+  boolean isComplete(SegmentReference reference) {
+    return isComplete(getPath(reference.key()));
+  }
+
   /** Deletes a segment that was never shared. */
   void deleteSegment(SegmentReference reference) throws IOException {
-    Files.deleteIfExists(getPath(reference.key()));
-    lastUseMillis.remove(getPath(reference.key()));
+    deleteFile(getPath(reference.key()));
   }
 
   void recordUse(Shard shard) {
@@ -189,9 +211,7 @@ final class SegmentCache {
       if (FILE_NAME.matcher(path.getFileName().toString()).matches()
           && !unfinishedFiles.contains(path)
           && idleEndMillis - lastUseMillis.computeIfAbsent(path, _ -> nowMillis) > idleMillis) {
-        Files.deleteIfExists(path);
-        sharedSegments.remove(path);
-        lastUseMillis.remove(path);
+        deleteFile(path);
       }
     }
     lastUseMillis
@@ -201,9 +221,51 @@ final class SegmentCache {
                 path.getFileName().toString().startsWith(SCRATCH_PREFIX) && Files.notExists(path));
   }
 
+  /**
+   * Deletes the complete files that were last used before {@code cutoffMillis}, whatever is
+   * retained. That cannot fail an operation: it keeps its mapping, or fetches the file again.
+   */
+  void deleteCompleteFiles(long cutoffMillis) throws IOException {
+    for (Map.Entry<Path, Long> use : lastUseMillis.entrySet()) {
+      if (use.getValue() < cutoffMillis && isComplete(use.getKey())) {
+        deleteFile(use.getKey());
+      }
+    }
+  }
+
+  /** A deleted file keeps its space until the collector unmaps it, which no heap may call for. */
+  void limitDeletedMappings(long maxBytes) {
+    deletedSegments.removeIf(reference -> reference.refersTo(null));
+    long mappedBytes =
+        deletedSegments.stream()
+            .map(WeakReference::get)
+            .filter(Objects::nonNull)
+            .mapToLong(segment -> segment.reference().sizeBytes())
+            .sum();
+    if (mappedBytes > maxBytes) {
+      deletedSegments.clear();
+      System.gc();
+    }
+  }
+
   /** Makes the next {@link #openShared} map the files again, after a read of them has failed. */
   void forgetSegments(List<Segment> segments) {
     segments.forEach(segment -> sharedSegments.remove(getPath(segment.reference().key()), segment));
+  }
+
+  private boolean isComplete(Path path) {
+    Segment shared = sharedSegments.get(path);
+    return completeFiles.contains(path) || (shared != null && shared.isComplete());
+  }
+
+  private void deleteFile(Path path) throws IOException {
+    completeFiles.remove(path);
+    Files.deleteIfExists(path);
+    lastUseMillis.remove(path);
+    Segment shared = sharedSegments.remove(path);
+    if (shared != null) {
+      deletedSegments.add(new WeakReference<>(shared));
+    }
   }
 
   private Path getPath(String key) {

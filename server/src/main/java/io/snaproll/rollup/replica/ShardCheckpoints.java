@@ -127,6 +127,19 @@ final class ShardCheckpoints {
     return known.get(shardId).getOrDefault(snapshotId, Optional.empty()).orElse(null);
   }
 
+  /** Returns for each shard the newest checkpoint that has been read or written. */
+  List<Checkpoint> listNewestKnown() {
+    return known.stream()
+        .flatMap(
+            checkpoints ->
+                checkpoints.descendingMap().values().stream()
+                    .filter(Optional::isPresent)
+                    .findFirst()
+                    .flatMap(found -> found)
+                    .stream())
+        .toList();
+  }
+
   /** Like {@link #findKnown}, but reads a checkpoint that has not been read. */
   @Nullable Checkpoint findOrRead(int shardId, long snapshotId) throws IOException {
     if (findKnown(shardId, snapshotId) == null) {

@@ -109,6 +109,11 @@ public final class Segment {
     file.expireResidency();
   }
 
+  /** Returns whether every line has been found intact, so that no read needs the file's path. */
+  public boolean isComplete() {
+    return file.isComplete();
+  }
+
   /** Checks or fetches all of the file. */
   public void loadAll() throws IOException {
     file.loadRange(0, file.contentBytes());

@@ -24,6 +24,8 @@ import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.TableReader;
 import io.snaproll.rollup.segment.MissingExtentException;
 import io.snaproll.rollup.segment.PageFaultException;
+import io.snaproll.rollup.segment.Segment;
+import io.snaproll.rollup.segment.SegmentReference;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.store.InterceptedStore;
@@ -509,6 +511,61 @@ class ShardCheckpointsTest {
     assertThat(fixture.localDirectory).isEmptyDirectory();
     fixture.replaceDisk();
     assertArchivedTotal(30);
+  }
+
+  @Test
+  void deletesReplacedSegmentsWhileFilesAreRetained() throws IOException {
+    AtomicLong clockMillis = new AtomicLong();
+    fixture.segments =
+        new SegmentCache(
+            fixture.localDirectory, fixture.lake.store(), fixture.checkpoints, clockMillis::get);
+    fixture.writer =
+        new CheckpointWriter(
+            fixture.lake, fixture.checkpoints, fixture.segments, () -> 0, random::nextLong);
+    try (var _ = fixture.segments.retainFiles()) {
+      writeEveryTenthCheckpoint(100);
+      fixture.evictShards(100, 0);
+      List<SegmentReference> unpublished = fixture.writer.writeLocalSegment(rollups.shards[0], 100);
+      long cutoffMillis = clockMillis.incrementAndGet();
+      List<SegmentReference> newest =
+          fixture.checkpoints.listNewestKnown().stream()
+              .flatMap(checkpoint -> checkpoint.segments().stream())
+              .toList();
+      newest.forEach(fixture.segments::recordUse);
+      int keptCount = newest.size() + unpublished.size();
+      assertThat(MoreFiles.listFiles(fixture.localDirectory)).hasSizeGreaterThan(2 * keptCount);
+
+      fixture.segments.deleteCompleteFiles(cutoffMillis);
+      assertThat(MoreFiles.listFiles(fixture.localDirectory)).hasSize(keptCount);
+
+      // Even the files that are in use are dispensable.
+      fixture.segments.deleteCompleteFiles(Long.MAX_VALUE);
+      assertThat(MoreFiles.listFiles(fixture.localDirectory)).hasSize(1);
+      assertThat(rollups.readRows(TOTAL, 100)).isEqualTo(totalsBySnapshot.get(100));
+      writeEveryTenthCheckpoint(150);
+      assertArchivedTotal(150);
+    }
+  }
+
+  @Test
+  void evictionLeavesAShardWithOneChainOfSegments() throws IOException {
+    fixture.writeCheckpoints(commitHistory(), 1);
+    fixture.evictShards(1, 0);
+    long lastId = commitAmendments(10);
+    fixture.writeCheckpoints(lastId, lastId);
+    fixture.evictShards(lastId, 0);
+    for (int round = 0; round < 8; round++) {
+      lastId = commitAmendments(10);
+      fixture.writeCheckpoints(lastId, lastId);
+      fixture.evictShards(lastId, Long.MAX_VALUE);
+      // The eviction of the largest table would be enough.
+      fixture.evictShards(lastId, rollups.shards[0].estimateSizeBytes() - 1);
+
+      assertThat(rollups.shards[0].listSegments())
+          .map(Segment::reference)
+          .isSubsetOf(fixture.checkpoints.findKnown(0, lastId).segments());
+    }
+    assertThat(rollups.readRows(TOTAL, lastId)).isEqualTo(totalsBySnapshot.get((int) lastId));
   }
 
   @Test
