@@ -121,8 +121,8 @@ rows. Fetched pages stay on the disk for 5 minutes after their last read. Every 
 Give a node at least 512 MiB of heap: with 60,000 sellers, nodes of 256 MiB fell behind, and with less a node refuses to start. A restore copies a
 shard's tables to the heap only up to its equal part of 23% of the heap, by an estimate that errs high; the others stay mapped.
 
-A dense group of four measures takes 19 bytes in a segment. Allow three times `snaproll_rollup_segment_bytes` of disk, because replaced segments stay
-for a minute or two. A dropped view's space is freed after the next checkpoint.
+A dense group of four measures takes 19 bytes in a segment. Allow three times `snaproll_rollup_segment_bytes` of disk, because [two chains](local-segment-bound.md) of a shard
+can be in use. A dropped view's space is freed after the next checkpoint.
 
 ### Measurements
 
@@ -155,6 +155,3 @@ is lines of 64 bytes: seven little-endian words and their checksum, which the Ja
 | Pages | For each 32 time buckets, the blocks and then their directory: series index, slot mask, unit tag, offset and width. Large pages end with the summaries that the Javadoc of `PageSummary` defines. A block has a row of 32-bit or 64-bit running totals for each occupied slot, and then its history. |
 | Keys | The series in ascending order: 4 bytes of the shard column's hash, its value, and the other values. Their offsets and hash buckets follow. |
 | Page entries | Start time, offsets, counts, and an upper bound for each accumulator. Multiples of 2^56 are in pages of their own. |
-
-`LargeViewTest.pinsCostWhatChanged` failed once in four runs, with 390 MB of new files against its limit of 30. The lake had segments of 3.6 MB each for consecutive pins, all written after the last pin, so one shard was evidently written whole for each.
-The cause is not established, and the test is unchanged.

@@ -104,7 +104,7 @@ The state on 2027-01-08, in more detail than the manual gives.
 
 | event | behaviour |
 | --- | --- |
-| 5xx, `SlowDown`, 409 `ConditionalRequestConflict`, a broken connection | Up to 6 attempts, with random delays of up to 1 s. After that the operation fails, as on an [unreachable lake](../docs/failures.md). |
+| 5xx, `SlowDown`, 409 `ConditionalRequestConflict`, a broken connection | Up to 6 attempts, with random delays of up to 1 s, within [a budget](throttled-store.md). After that the operation fails, as on an [unreachable lake](../docs/failures.md). |
 | No response | An attempt ends after 2 s without a connection or 10 s without data. An upload has 5 s, plus 4 s for each MiB. |
 | A conditional write whose response was lost | The retry gets 412, finds its own write id in the object's metadata, and succeeds. |
 | A missing bucket, wrong credentials or a wrong region | An error of one line that names the setting. It is never taken for a missing object. |

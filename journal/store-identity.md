@@ -39,6 +39,35 @@ append anyway. Each check is two requests at the price of a GET: a calculated 16
 Sentinels get new names instead of new content, because a late attempt of an earlier write could restore old content, and a
 versioned bucket would collect 86,400 versions of one object a day.
 
+## Cost
+
+The checks and sentinels were 58% of an idle cluster's bill. Three changes keep every check that a result depends on:
+
+- **The leader's sentinel serves all nodes.** It is announced to the core and down the relays once it is confirmed, and a node without an announcement for 1.5 s writes its own.
+  That saves five requests a second, or $14 a month, for each further node. A node that missed announcements may hold a deleted sentinel. It then accepts a store that has five later ones of the same writer.
+  A writer repeats a number until it is confirmed, so a clone gets at most one for each switch.
+- **A derived write does not wait for its check**, and those within 0.5 s share one. The original may then lack the object, which is regenerated like any lost one. The copy can receive such writes for that long.
+- **A write has at most two checks**, however many attempts it takes.
+
+Three nodes, MinIO behind a proxy that adds 15 to 40 ms, one run of 90 to 120 s each, at load averages of 39 to 102:
+
+| ingest requests/s | requests/s before | of them for identity | after | of them for identity | bill before | for identity | after | for identity |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 | 66 | 40 | 60 | 33 | $120 | $69 | $97 | $44 |
+| 1 | 135 | 73 | 123 | 57 | $364 | $102 | $341 | $70 |
+| 10 | 229 | 112 | 197 | 84 | $676 | $145 | $612 | $97 |
+| 50 | 350 | 192 | 350 | 174 | $1,298 | $228 | $1,304 | $190 |
+
+The last row has 12.8 commits a second against 10.3 before. In an idle cluster identity is still 55% of the requests: each of 12 polls a second is two reads and a check of two. These options were not built:
+
+| option | calculated gain when idle | why not |
+| --- | --- | --- |
+| Check a poll that finds nothing only once a second | 18 requests/s | `staleness_ms` would rest on an unchecked store. |
+| One request: the time and replica label of the sentinel | 15 requests/s | The time has whole seconds, so a replica that is copied within the second passes. |
+| Renew less often while idle | $11 | An older clone would pass, and split the cluster at the next commit. |
+| Fall back to an older own sentinel when the shared one is gone | Simpler | After an outage, a clone from before it would pass. |
+| Keep the sentinel in `boundary/last`, which each poll reads anyway | 15 requests/s | Sound, and the next step. It needs a new format, and a second mechanism for directories. |
+
 ## What remains
 
 - On S3 the writes in flight at the switch reach the copy. They are not acknowledged.
