@@ -19,7 +19,7 @@ The text becomes a `Relation`, which has the declared meaning and serves `verify
 
 | rule | arrangements of the normalized schema | copies of each order |
 | --- | --- | --- |
-| None | 17 | 8 |
+| None | 18 | 8 |
 | Equal arrangements, and inputs of joins that differ in columns | 13 | 5 |
 | Also a table by its primary key under different filters, with a guard column for each | 12 | 4 |
 
