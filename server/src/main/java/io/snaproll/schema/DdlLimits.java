@@ -86,7 +86,7 @@ public final class DdlLimits {
           operationCount += firstItemOperationCount;
         }
         case "between" -> itemOperationCount *= REPEAT_WEIGHT;
-        case "+", "-", "*", "/", "%", "::", "not", "at" -> itemOperatorCount++;
+        case "+", "-", "*", "/", "%", "||", "::", "not", "at" -> itemOperatorCount++;
         default -> itemOperationCount++;
       }
       checkLimits();

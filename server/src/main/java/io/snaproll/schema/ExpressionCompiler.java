@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Compiles scalar expressions over a {@link Scope}, for views and CHECKs. It lists the operators
@@ -96,11 +97,11 @@ final class ExpressionCompiler {
     return compileAs(node, ColumnType::isNumeric, "a number");
   }
 
-  private TypedExpression compileText(Expression node) {
+  TypedExpression compileText(Expression node) {
     return compileAs(node, ColumnType::isVarchar, "a VARCHAR");
   }
 
-  private TypedExpression compileTime(Expression node) {
+  TypedExpression compileTime(Expression node) {
     return compileAs(node, ColumnType::isTemporal, "a date or a timestamp");
   }
 
@@ -115,8 +116,7 @@ final class ExpressionCompiler {
     return expression;
   }
 
-  private TypedExpression compileAs(
-      Expression node, Predicate<ColumnType> accepts, String expectedType) {
+  TypedExpression compileAs(Expression node, Predicate<ColumnType> accepts, String expectedType) {
     TypedExpression expression = compileValue(node);
     if (!accepts.test(expression.type())) {
       CharSequence sql =
@@ -200,8 +200,24 @@ final class ExpressionCompiler {
       case CAST -> compileCast(first, (TypeName) last, source);
       case AT_TIME_ZONE -> compileZoneConversion(first, last, source);
       case DATE_TRUNC -> TimeBuckets.truncate(Literals.readString(first), compileTime(last));
-      default -> throw createUnsupportedError(call);
+      case DISTINCT_FROM -> compileDistinctness(compileValue(first), compileValue(last), source);
+      default -> {
+        TypedExpression function = FunctionCompiler.compileCall(this, call, source);
+        if (function == null) {
+          throw createUnsupportedError(call);
+        }
+        yield function;
+      }
     };
+  }
+
+  private TypedExpression compileDistinctness(
+      TypedExpression left, TypedExpression right, Supplier<SqlFragment> source) {
+    return Logic.coalesce(
+        List.of(
+            compare(left, Operator.NOT_EQUAL, right),
+            Logic.or(List.of(Logic.isNotNull(left), Logic.isNotNull(right)))),
+        source.get());
   }
 
   /** Multiplies as numerics, whatever the types. A third argument names the product's unit. */
@@ -238,8 +254,14 @@ final class ExpressionCompiler {
 
   private TypedExpression compareValues(
       TypedExpression left, Operator operator, TypedExpression right) {
-    return Logic.compare(
-        padding.adaptOperand(left, right), operator, padding.adaptOperand(right, left));
+    return Logic.compare(adaptOperand(left, right), operator, adaptOperand(right, left));
+  }
+
+  /** A date that is compared with a timestamp is the start of its day, in UTC. */
+  private TypedExpression adaptOperand(TypedExpression operand, TypedExpression other) {
+    return other.type().isTemporal() && !other.type().equals(ColumnType.DATE)
+        ? TimeBuckets.toTimestamp(operand, other.type())
+        : padding.adaptOperand(operand, other);
   }
 
   private TypedExpression compileIn(TypedExpression value, List<Expression> alternatives) {
@@ -268,9 +290,40 @@ final class ExpressionCompiler {
     if (adds && isInterval(left)) {
       return compileSum(/* left= */ right, operator, /* right= */ left, source);
     }
+    List<TypedExpression> operands =
+        Stream.of(left, right)
+            .map(node -> compileAs(node, type -> type.isNumeric() || isDate(type), "a number"))
+            .toList();
+    if (operands.stream().anyMatch(operand -> isDate(operand.type()))) {
+      return compileDays(operands.getFirst(), adds, operands.getLast(), source.get());
+    }
     return adds
-        ? Arithmetic.add(compileNumber(left), compileNumber(right), source.get())
-        : Arithmetic.subtract(compileNumber(left), compileNumber(right), source.get());
+        ? Arithmetic.add(operands.getFirst(), operands.getLast(), source.get())
+        : Arithmetic.subtract(operands.getFirst(), operands.getLast(), source.get());
+  }
+
+  private static boolean isDate(ColumnType type) {
+    return type.equals(ColumnType.DATE);
+  }
+
+  /** Adds days to a date, subtracts them, or subtracts two dates. */
+  private static TypedExpression compileDays(
+      TypedExpression left, boolean adds, TypedExpression right, SqlFragment source) {
+    boolean isDifference = isDate(left.type()) && isDate(right.type());
+    TypedExpression leftDays = isDate(left.type()) ? TimeBuckets.toEpochDay(left) : left;
+    TypedExpression rightDays = isDate(right.type()) ? TimeBuckets.toEpochDay(right) : right;
+    if ((adds ? isDifference : !isDate(left.type()))
+        || !Stream.of(leftDays, rightDays)
+            .map(TypedExpression::type)
+            .allMatch(TypeRules::fitsInteger)) {
+      throw new SchemaException(
+          source.sql() + " is not supported; add an INTEGER to a date, or subtract one or a date");
+    }
+    TypedExpression days =
+        adds
+            ? Arithmetic.add(leftDays, rightDays, source)
+            : Arithmetic.subtract(leftDays, rightDays, source);
+    return isDifference ? days : TimeBuckets.fromEpochDay(days, source);
   }
 
   static boolean isInterval(Expression node) {
@@ -324,22 +377,28 @@ final class ExpressionCompiler {
 
   private TypedExpression compileCast(
       Expression node, TypeName typeName, Supplier<SqlFragment> source) {
+    ColumnType type =
+        typeName.equals(new TypeName("timestamp", List.of(), false))
+            ? ColumnType.TIMESTAMP
+            : TypeRules.resolveType(typeName);
     if (node instanceof NullLiteral) {
-      return TypedExpression.ofNull(
-          typeName.equals(new TypeName("timestamp", List.of(), false))
-              ? ColumnType.TIMESTAMP
-              : TypeRules.resolveType(typeName));
+      return TypedExpression.ofNull(type);
     }
-    ColumnType type = TypeRules.resolveType(typeName);
     TypedExpression operand = compileValue(node);
     if (type.isVarchar() && operand.literal() instanceof String) {
       return Logic.coalesce(List.of(operand), source.get());
+    }
+    if (type.isVarchar() && operand.type().isInteger() && typeName.name().equals("text")) {
+      return FunctionCompiler.convertToText(operand, source.get());
     }
     if (type.isTemporal() && operand.literal() instanceof String text) {
       return Literals.parse(type, text);
     }
     if (type.equals(ColumnType.DATE) && operand.type().isTemporal()) {
       return TimeBuckets.toDate(operand);
+    }
+    if (type.isTemporal() && isDate(operand.type())) {
+      return TimeBuckets.toTimestamp(operand, type);
     }
     boolean isNumeric = type.isNumeric() && operand.type().isNumeric();
     if (isNumeric && type.scale() >= operand.type().scale()) {

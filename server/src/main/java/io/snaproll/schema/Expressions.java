@@ -82,7 +82,7 @@ final class Expressions {
     return createCall(Operator.NOT, createCall(Operator.IS_NULL, value));
   }
 
-  /** {@code value} is a number or a literal. */
+  /** {@code value} is a number, a date or a literal. */
   static Expression createCast(Expression value, ColumnType type) {
     List<Integer> modifiers =
         type.kind() == ColumnType.Kind.DECIMAL

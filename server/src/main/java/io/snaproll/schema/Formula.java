@@ -99,6 +99,41 @@ public sealed interface Formula {
   /** {@code date_trunc} of a timestamp in UTC, with {@code unit} in lower case. */
   record Truncation(ColumnType type, String unit, Formula time) implements Formula {}
 
+  /** EXTRACT from a timestamp in UTC, with {@code field} in lower case. The year before 1 is 0. */
+  record TimeField(ColumnType type, String field, Formula time) implements Formula {}
+
+  /** The last timestamp, up to {@code time}, that is a multiple of the width after the origin. */
+  record Bin(ColumnType type, long widthMicros, long originMicros, Formula time)
+      implements Formula {}
+
+  /** A function with the meaning of PostgreSQL's. */
+  record Function(ColumnType type, Kind kind, List<Formula> operands) implements Formula {
+    /** The operands are in the order of the function that PostgreSQL writes with commas. */
+    public enum Kind {
+      /** {@code ||} of two texts. */
+      CONCATENATE,
+      FORMAT_INTEGER,
+      LENGTH,
+      /** {@code strpos}. */
+      POSITION,
+      /** The text, the first position and the count. */
+      SUBSTRING,
+      LEFT,
+      RIGHT,
+      /** The text and the characters. */
+      TRIM_LEFT,
+      TRIM_RIGHT,
+      REPLACE,
+      SPLIT_PART,
+      /** Of operands of one type. It skips NULLs, like {@link #LEAST}. */
+      GREATEST,
+      LEAST,
+      /** The days from 1970-01-01 to a date. */
+      TO_EPOCH_DAY,
+      FROM_EPOCH_DAY
+    }
+  }
+
   /** A timestamp plus an interval, in UTC. */
   record Shift(ColumnType type, Formula time, Interval interval) implements Formula {}
 

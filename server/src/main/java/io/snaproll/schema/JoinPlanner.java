@@ -199,6 +199,10 @@ final class JoinPlanner {
         return;
       }
       exactKeys.add(value);
+      if (key.field().type().equals(ColumnType.DATE) && !other.type().equals(ColumnType.DATE)) {
+        keys.add(Expressions.createCast(value, other.type()));
+        return;
+      }
       int scale = key.field().type().scale();
       int otherScale = other.type().scale();
       if (scale >= otherScale) {

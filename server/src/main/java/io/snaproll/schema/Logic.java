@@ -169,6 +169,36 @@ final class Logic {
         });
   }
 
+  /** Compiles GREATEST or LEAST of numbers or times. */
+  static TypedExpression findExtreme(
+      List<TypedExpression> operands, boolean isGreatest, SqlFragment source) {
+    ColumnType type = TypeRules.findCommonType(operands);
+    if (!type.isNumeric() && !type.isTemporal()) {
+      throw new SchemaException(source.sql() + " is not supported for type " + type);
+    }
+    List<TypedExpression> values =
+        operands.stream().map(operand -> Arithmetic.coerce(operand, type, source)).toList();
+    Evaluator[] evaluators = getEvaluators(values);
+    return new TypedExpression(
+        new Formula.Function(
+            type,
+            isGreatest ? Formula.Function.Kind.GREATEST : Formula.Function.Kind.LEAST,
+            TypedExpression.listFormulas(values)),
+        operands.stream().allMatch(TypedExpression::nullable),
+        (rows, rowIndex, result) -> {
+          boolean present = false;
+          long extreme = isGreatest ? Long.MIN_VALUE : Long.MAX_VALUE;
+          for (Evaluator evaluator : evaluators) {
+            if (evaluator.evaluate(rows, rowIndex, result)) {
+              present = true;
+              extreme =
+                  isGreatest ? Math.max(extreme, result.number) : Math.min(extreme, result.number);
+            }
+          }
+          return result.set(extreme) && present;
+        });
+  }
+
   /** Compiles CASE: {@code values} has one element for each condition. */
   static TypedExpression choose(
       List<TypedExpression> conditions,

@@ -8,6 +8,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.snaproll.schema.ColumnType.Kind;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.LongUnaryOperator;
 
@@ -18,6 +19,9 @@ final class TimeBuckets {
 
   private static final long MIN_MICROS = LocalDate.of(1, 1, 1).toEpochDay() * MICROS_PER_DAY;
   private static final long END_MICROS = LocalDate.of(10_000, 1, 1).toEpochDay() * MICROS_PER_DAY;
+
+  /** So no bin starts before the year 0. */
+  private static final int MAX_BIN_DAYS = 366;
 
   /** The offsets of a zone with daylight saving time take 16 KB. */
   private static final LoadingCache<ZoneDefinition, ZoneOffsets> OFFSETS_BY_ZONE =
@@ -81,7 +85,7 @@ final class TimeBuckets {
 
   /** A result outside the years 0001 to 9999 is an overflow. */
   static TypedExpression shift(TypedExpression operand, Interval interval, SqlFragment source) {
-    TypedExpression time = toTimestamp(operand);
+    TypedExpression time = toTimestamp(operand, ColumnType.TIMESTAMP);
     Evaluator evaluator = time.evaluator();
     return new TypedExpression(
         new Formula.Shift(time.type(), time.formula(), interval),
@@ -100,19 +104,53 @@ final class TimeBuckets {
         });
   }
 
-  private static TypedExpression toTimestamp(TypedExpression time) {
+  /** Converts a DATE to the start of its day in {@code type}, and keeps any other time. */
+  static TypedExpression toTimestamp(TypedExpression time, ColumnType type) {
     return time.type().kind() == Kind.DATE
         ? map(
-            time,
-            new Formula.Cast(ColumnType.TIMESTAMP, time.formula()),
-            1,
-            epochDay -> epochDay * MICROS_PER_DAY)
+            time, new Formula.Cast(type, time.formula()), 1, epochDay -> epochDay * MICROS_PER_DAY)
         : time;
+  }
+
+  static TypedExpression bin(TypedExpression time, long widthMicros, long originMicros) {
+    if (widthMicros > MAX_BIN_DAYS * MICROS_PER_DAY) {
+      throw new SchemaException("the interval of date_bin exceeds " + MAX_BIN_DAYS + " days");
+    }
+    return map(
+        time,
+        new Formula.Bin(time.type(), widthMicros, originMicros, time.formula()),
+        widthMicros,
+        micros -> micros - Math.floorMod(micros - originMicros, widthMicros));
+  }
+
+  static TypedExpression toEpochDay(TypedExpression date) {
+    Formula formula =
+        new Formula.Function(
+            ColumnType.INTEGER, Formula.Function.Kind.TO_EPOCH_DAY, List.of(date.formula()));
+    return map(date, formula, 1, day -> day);
+  }
+
+  /** A result outside the years 0001 to 9999 is an overflow. */
+  static TypedExpression fromEpochDay(TypedExpression day, SqlFragment source) {
+    Evaluator evaluator = day.evaluator();
+    return new TypedExpression(
+        new Formula.Function(
+            ColumnType.DATE, Formula.Function.Kind.FROM_EPOCH_DAY, List.of(day.formula())),
+        day.nullable(),
+        (rows, rowIndex, result) -> {
+          boolean isPresent = evaluator.evaluate(rows, rowIndex, result);
+          if (isPresent
+              && (result.number < MIN_MICROS / MICROS_PER_DAY
+                  || result.number >= END_MICROS / MICROS_PER_DAY)) {
+            throw source.createOverflowError(ColumnType.DATE, rows, rowIndex);
+          }
+          return isPresent;
+        });
   }
 
   /** As in DuckDB, truncating a DATE gives a TIMESTAMP. */
   static TypedExpression truncate(String unit, TypedExpression operand) {
-    TypedExpression time = toTimestamp(operand);
+    TypedExpression time = toTimestamp(operand, ColumnType.TIMESTAMP);
     var formula =
         new Formula.Truncation(time.type(), unit.toLowerCase(Locale.ROOT), time.formula());
     return switch (formula.unit()) {
@@ -153,7 +191,7 @@ final class TimeBuckets {
         });
   }
 
-  private static TypedExpression map(
+  static TypedExpression map(
       TypedExpression operand, Formula formula, long bucketWidth, LongUnaryOperator function) {
     Evaluator evaluator = operand.evaluator();
     return new TypedExpression(

@@ -53,6 +53,10 @@ final class TypeRules {
     };
   }
 
+  static boolean fitsInteger(ColumnType type) {
+    return type.isInteger() && !type.equals(ColumnType.BIGINT);
+  }
+
   /** Returns the type of a sum or difference. */
   static ColumnType findSumType(TypedExpression left, TypedExpression right) {
     if (left.type().isInteger() && right.type().isInteger()) {

@@ -4,9 +4,17 @@ import static java.time.temporal.ChronoUnit.MICROS;
 import static java.util.Objects.requireNonNull;
 import static org.apache.spark.sql.functions.call_function;
 import static org.apache.spark.sql.functions.coalesce;
+import static org.apache.spark.sql.functions.concat;
 import static org.apache.spark.sql.functions.date_from_unix_date;
+import static org.apache.spark.sql.functions.date_part;
+import static org.apache.spark.sql.functions.greatest;
+import static org.apache.spark.sql.functions.least;
+import static org.apache.spark.sql.functions.length;
 import static org.apache.spark.sql.functions.lit;
+import static org.apache.spark.sql.functions.ltrim;
 import static org.apache.spark.sql.functions.not;
+import static org.apache.spark.sql.functions.pmod;
+import static org.apache.spark.sql.functions.replace;
 import static org.apache.spark.sql.functions.rtrim;
 import static org.apache.spark.sql.functions.translate;
 import static org.apache.spark.sql.functions.trunc;
@@ -81,6 +89,15 @@ final class FormulaTranslator {
       }
       case Formula.Trimmed trimmed -> rtrim(toText(trimmed.text()), " ");
       case Formula.Truncation truncation -> translateTruncation(truncation);
+      case Formula.TimeField field -> translateTimeField(field);
+      case Formula.Bin bin -> {
+        long origin = Math.floorMod(bin.originMicros(), bin.widthMicros());
+        long bias = Math.ceilDiv(BIAS_MICROS, bin.widthMicros()) * bin.widthMicros() - origin;
+        yield call_function("div", toNumber(bin.time()).plus(bias), lit(bin.widthMicros()))
+            .multiply(bin.widthMicros())
+            .minus(bias);
+      }
+      case Formula.Function function -> translateFunction(function);
       case Formula.Shift shift -> translateShift(shift);
       case Formula.ZoneConversion conversion -> translateZoneConversion(conversion);
     };
@@ -224,6 +241,42 @@ final class FormulaTranslator {
   private static Column countPeriods(Column micros, long periodMicros) {
     return call_function("div", micros.plus(BIAS_MICROS), lit(periodMicros))
         .minus(BIAS_MICROS / periodMicros);
+  }
+
+  private Column translateTimeField(Formula.TimeField field) {
+    Column micros = toNumber(field.time());
+    Column date = date_from_unix_date(countPeriods(micros, MICROS_PER_DAY).cast(IntegerType));
+    long minuteMicros = TimeUnit.MINUTES.toMicros(1);
+    return switch (field.field()) {
+      case "epoch" -> micros;
+      case "second" -> pmod(micros, lit(minuteMicros));
+      case "minute" -> pmod(countPeriods(micros, minuteMicros), lit(60));
+      case "hour" -> pmod(countPeriods(micros, TimeUnit.HOURS.toMicros(1)), lit(24));
+      case "dow" -> date_part(lit("dow"), date).minus(1);
+      case "isodow" -> date_part(lit("dow_iso"), date);
+      case "isoyear" -> date_part(lit("yearofweek"), date);
+      default -> date_part(lit(field.field()), date);
+    };
+  }
+
+  private Column translateFunction(Formula.Function function) {
+    Column[] operands =
+        function.operands().stream()
+            .map(operand -> operand.type().isVarchar() ? toText(operand) : toNumber(operand))
+            .toArray(Column[]::new);
+    return switch (function.kind()) {
+      case CONCATENATE -> concat(operands);
+      case FORMAT_INTEGER -> operands[0].cast(StringType);
+      case LENGTH -> length(operands[0]);
+      case POSITION -> call_function("instr", operands);
+      case SUBSTRING, LEFT, RIGHT, SPLIT_PART -> TextParts.translate(function.kind(), operands);
+      case TRIM_LEFT -> ltrim(operands[0], operands[1]);
+      case TRIM_RIGHT -> rtrim(operands[0], operands[1]);
+      case REPLACE -> replace(operands[0], operands[1], operands[2]);
+      case GREATEST -> operands.length == 1 ? operands[0] : greatest(operands);
+      case LEAST -> operands.length == 1 ? operands[0] : least(operands);
+      case TO_EPOCH_DAY, FROM_EPOCH_DAY -> operands[0];
+    };
   }
 
   private Column translateShift(Formula.Shift shift) {

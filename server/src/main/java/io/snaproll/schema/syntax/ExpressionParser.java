@@ -122,6 +122,14 @@ public final class ExpressionParser {
       Expression condition = negateIf(tokens.read().is("false"), first, operand);
       return negateIf(negated, first, createCall(first, Operator.IS_TRUE, condition));
     }
+    if (tokens.acceptAll("distinct", "from")) {
+      Call call = createCall(first, Operator.DISTINCT_FROM, operand, parseComparison());
+      if (call.operands().stream()
+          .anyMatch(side -> side.contains(node -> node.isCallOf(Operator.DISTINCT_FROM)))) {
+        throw new SyntaxException("IS DISTINCT FROM cannot be nested", call.getSource().toString());
+      }
+      return negateIf(negated, first, call);
+    }
     tokens.expect("null");
     return negateIf(negated, first, createCall(first, Operator.IS_NULL, operand));
   }
@@ -156,28 +164,32 @@ public final class ExpressionParser {
 
   private Expression parsePredicate() {
     Token first = tokens.peek();
-    Expression left = parseSum();
+    Expression left = parseConcatenation();
     boolean negated = tokens.accept("not");
     Expression predicate;
     if (tokens.accept("between")) {
-      Expression lower = createCall(first, Operator.AT_LEAST, left, parseSum());
+      Expression lower = createCall(first, Operator.AT_LEAST, left, parseConcatenation());
       tokens.expect("and");
-      Expression upper = createCall(first, Operator.AT_MOST, left, parseSum());
+      Expression upper = createCall(first, Operator.AT_MOST, left, parseConcatenation());
       predicate = createCall(first, Operator.AND, lower, upper);
     } else if (isAtSubquery(1) && tokens.accept("in")) {
       predicate = createCall(first, Operator.IN_SUBQUERY, left, parseSubquery());
     } else if (tokens.acceptAll("in", "(")) {
       predicate = parseAlternatives(first, left, ")");
     } else if (tokens.accept("like")) {
-      predicate = createCall(first, Operator.LIKE, left, parseSum());
+      predicate = createCall(first, Operator.LIKE, left, parseConcatenation());
     } else if (tokens.accept("ilike")) {
-      predicate = createCall(first, Operator.ILIKE, left, parseSum());
+      predicate = createCall(first, Operator.ILIKE, left, parseConcatenation());
     } else if (negated) {
       throw tokens.createError("BETWEEN, IN or LIKE");
     } else {
       return left;
     }
     return negateIf(negated, first, predicate);
+  }
+
+  private Expression parseConcatenation() {
+    return parseLeftAssociative(Map.of("||", Operator.CONCATENATE), this::parseSum);
   }
 
   private Expression parseSum() {
@@ -316,7 +328,57 @@ public final class ExpressionParser {
     return createCall(first, Operator.CASE, operands);
   }
 
+  /** Parses a function whose arguments are separated by keywords, and returns null for others. */
+  private @Nullable Expression parseKeywordFunction(Token first) {
+    Operator operator;
+    List<Expression> operands = new ArrayList<>();
+    if (tokens.acceptAll("extract", "(")) {
+      operator = Operator.EXTRACT;
+      boolean isQuoted = tokens.peek().kind() == Kind.STRING;
+      operands.add(new StringLiteral(isQuoted ? tokens.readString() : tokens.readName()));
+      tokens.expect("from");
+      operands.add(parseExpression());
+    } else if (tokens.acceptAll("position", "(")) {
+      operator = Operator.STRPOS;
+      operands.add(parseNested(this::parseConcatenation));
+      tokens.expect("in");
+      operands.addFirst(parseNested(this::parseConcatenation));
+    } else if (tokens.acceptAll("substring", "(")) {
+      operator = Operator.SUBSTRING;
+      operands.add(parseExpression());
+      boolean hasCommas = tokens.accept(",");
+      boolean hasStart = hasCommas || tokens.accept("from");
+      operands.add(hasStart ? parseExpression() : new NumberLiteral("1"));
+      if (tokens.accept(hasCommas ? "," : "for")) {
+        operands.add(parseExpression());
+      } else if (!hasStart) {
+        throw tokens.createError("FROM or FOR");
+      }
+    } else if (tokens.acceptAll("trim", "(")) {
+      operator =
+          tokens.accept("leading")
+              ? Operator.LTRIM
+              : tokens.accept("trailing") ? Operator.RTRIM : Operator.BTRIM;
+      var _ = operator == Operator.BTRIM && tokens.accept("both");
+      boolean hasOnlyText = tokens.accept("from");
+      operands.add(parseExpression());
+      if (!hasOnlyText && tokens.accept("from")) {
+        operands.addFirst(parseExpression());
+      } else if (tokens.accept(",")) {
+        operands.add(parseExpression());
+      }
+    } else {
+      return null;
+    }
+    tokens.expect(")");
+    return createCall(first, operator, operands);
+  }
+
   private Expression parseFunction(Token first) {
+    Expression keywordCall = parseKeywordFunction(first);
+    if (keywordCall != null) {
+      return keywordCall;
+    }
     Operator function = Operator.findFunction(first.text());
     if (function == null) {
       throw tokens.createError("a supported function");

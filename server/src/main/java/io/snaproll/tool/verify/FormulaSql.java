@@ -66,6 +66,11 @@ final class FormulaSql {
       case Formula.Trimmed trimmed -> "rtrim(%s, ' ')".formatted(format(trimmed.text()));
       case Formula.Truncation truncation ->
           "date_trunc('%s', %s)".formatted(truncation.unit(), format(truncation.time()));
+      case Formula.TimeField field -> formatTimeField(field);
+      case Formula.Bin bin ->
+          "time_bucket(to_microseconds(%d), make_timestamp(epoch_us(%s)), make_timestamp(%d))"
+              .formatted(bin.widthMicros(), format(bin.time()), bin.originMicros());
+      case Formula.Function function -> formatFunction(function);
       case Formula.Shift shift ->
           "make_timestamp(epoch_us(%s)) + to_months(%d) + to_microseconds(%d)"
               .formatted(
@@ -77,6 +82,53 @@ final class FormulaSql {
                   format(zone),
                   format(instant));
     };
+  }
+
+  private String formatTimeField(Formula.TimeField field) {
+    String time = "make_timestamp(epoch_us(%s))".formatted(format(field.time()));
+    return switch (field.field()) {
+      case "epoch" -> "epoch_us(%s) * 0.000001".formatted(time);
+      case "second" -> "microsecond(%s) * 0.000001".formatted(time);
+      default -> "date_part('%s', %s)".formatted(field.field(), time);
+    };
+  }
+
+  private String formatFunction(Formula.Function function) {
+    String template =
+        switch (function.kind()) {
+          case CONCATENATE -> "\"||\"(%s)";
+          case FORMAT_INTEGER -> "CAST(%s AS VARCHAR)";
+          case LENGTH -> "length(%s)";
+          case POSITION -> "strpos(%s)";
+          // DuckDB counts a negative position from the end.
+          case SUBSTRING ->
+              """
+              list_transform([row(%s)], lambda _row: CASE WHEN _row[2] + _row[3] IS NOT NULL THEN \
+              substring(left(_row[1], least(greatest(_row[2] + _row[3] - 1, 0), 2147483647)), greatest(_row[2], 1)) END)[1]\
+              """;
+          case LEFT -> "left(%s)";
+          case RIGHT -> "right(%s)";
+          case TRIM_LEFT -> "ltrim(%s)";
+          case TRIM_RIGHT -> "rtrim(%s)";
+          case REPLACE -> "replace(%s)";
+          // DuckDB splits at every character if the separator is empty, and skips a NULL one.
+          case SPLIT_PART ->
+              """
+              list_transform([row(%s)], lambda _row: CASE WHEN _row[1] || _row[2] || _row[3] IS NULL THEN NULL \
+              WHEN _row[2] <> '' THEN split_part(_row[1], _row[2], _row[3]) \
+              WHEN abs(_row[3]) = 1 THEN _row[1] ELSE '' END)[1]\
+              """;
+          case GREATEST -> "greatest(%s)";
+          case LEAST -> "least(%s)";
+          case TO_EPOCH_DAY -> "%s - DATE '1970-01-01'";
+          case FROM_EPOCH_DAY -> "DATE '1970-01-01' + CAST(%s AS INTEGER)";
+        };
+    return template.formatted(joinList(function.operands(), this::formatArgument));
+  }
+
+  /** A function's overload depends on the type even of a NULL. */
+  private String formatArgument(Formula formula) {
+    return "CAST(%s AS %s)".formatted(format(formula), formatType(formula.type()));
   }
 
   private String formatChoice(Formula.Choice choice) {
