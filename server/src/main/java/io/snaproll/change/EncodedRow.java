@@ -21,14 +21,31 @@ public final class EncodedRow {
   public final int end;
 
   public EncodedRow(byte[] array, int offset) {
-    ByteReader reader = new ByteReader(array, offset);
-    int header = reader.readUnsignedInt();
     this.array = array;
     this.offset = offset;
-    valuesOffset = reader.position();
+    int header = readLength(array, offset);
+    valuesOffset = offset + countLengthBytes(header);
     valuesEnd = valuesOffset + (header >>> 1);
-    reader.seek(valuesEnd);
-    end = (header & 1) == 0 ? valuesEnd : reader.readUnsignedInt() + reader.position();
+    end = findEnd(array, offset);
+  }
+
+  /** Returns the end of the row at {@code offset}. */
+  public static int findEnd(byte[] array, int offset) {
+    int header = readLength(array, offset);
+    int valuesEnd = offset + countLengthBytes(header) + (header >>> 1);
+    if ((header & 1) == 0) {
+      return valuesEnd;
+    }
+    int length = readLength(array, valuesEnd);
+    return valuesEnd + countLengthBytes(length) + length;
+  }
+
+  private static int readLength(byte[] array, int offset) {
+    return array[offset] >= 0 ? array[offset] : new ByteReader(array, offset).readUnsignedInt();
+  }
+
+  private static int countLengthBytes(int length) {
+    return length < 0x80 ? 1 : Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(length), 7);
   }
 
   /** Returns a row with these encoded values and a weight of 1. They have under 64 bytes. */
@@ -63,15 +80,22 @@ public final class EncodedRow {
   }
 
   public int compareValues(EncodedRow other) {
-    int length = Math.min(countValueBytes(), other.countValueBytes());
+    return compareValues(other.array, other.offset);
+  }
+
+  /** Compares this row's values with those of the row at {@code otherOffset}. */
+  public int compareValues(byte[] otherArray, int otherOffset) {
+    int header = readLength(otherArray, otherOffset);
+    int otherValuesOffset = otherOffset + countLengthBytes(header);
+    int length = Math.min(countValueBytes(), header >>> 1);
     // Most rows differ within a few bytes, where a loop is faster than a vectorized comparison.
     for (int i = 0; i < length; i++) {
-      int order = (array[valuesOffset + i] & 0xFF) - (other.array[other.valuesOffset + i] & 0xFF);
+      int order = (array[valuesOffset + i] & 0xFF) - (otherArray[otherValuesOffset + i] & 0xFF);
       if (order != 0) {
         return order;
       }
     }
-    return countValueBytes() - other.countValueBytes();
+    return countValueBytes() - (header >>> 1);
   }
 
   /** Returns this row in an array of its own, which retains no page. */

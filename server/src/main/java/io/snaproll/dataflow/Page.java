@@ -30,7 +30,6 @@ final class Page {
   private int @Nullable [] offsets;
 
   private int rowCount;
-  private int valueBytes;
 
   Page(byte[] key, int level, byte[] value) {
     this.key = key;
@@ -59,11 +58,6 @@ final class Page {
     return rowCount;
   }
 
-  /** Returns a size that does not depend on the accumulators. */
-  int countNominalBytes(int rowOverheadBytes) {
-    return countRows() * rowOverheadBytes + valueBytes;
-  }
-
   int estimateHeapBytes() {
     return OVERHEAD_BYTES + key.length + 2 * value.length;
   }
@@ -78,7 +72,7 @@ final class Page {
     int low = 0;
     for (int high = rowCount; low < high; ) {
       int middle = (low + high) >>> 1;
-      int order = new EncodedRow(value, rowOffsets[middle]).compareValues(row);
+      int order = -row.compareValues(value, rowOffsets[middle]);
       if (order == 0) {
         return middle;
       }
@@ -101,9 +95,6 @@ final class Page {
       setContent(level, EMPTY_VALUE);
       return;
     }
-    for (int i = startIndex; i < endIndex; i++) {
-      valueBytes -= getRow(i).countValueBytes();
-    }
     int newEnd = start + (row == null ? 0 : row.countBytes());
     int tailBytes = rowOffsets[rowCount] - end;
     byte[] newValue = Arrays.copyOf(value, newEnd + tailBytes);
@@ -113,7 +104,6 @@ final class Page {
     }
     if (row != null) {
       System.arraycopy(row.array, row.offset, newValue, start, row.countBytes());
-      valueBytes += row.countValueBytes();
     }
     int tailIndex = newRowCount - (rowCount - endIndex);
     rowOffsets = IntArrays.grow(rowOffsets, newRowCount + 1);
@@ -161,20 +151,16 @@ final class Page {
   private int[] findOffsets() {
     int[] found = new int[2 + Math.min(value.length / TYPICAL_ROW_BYTES, 256)];
     int count = 0;
-    int totalBytes = 0;
     int offset = HEADER_BYTES;
     while (offset < value.length) {
-      EncodedRow row = new EncodedRow(value, offset);
       found[count++] = offset;
       if (count == found.length) {
         found = Arrays.copyOf(found, 2 * count);
       }
-      totalBytes += row.countValueBytes();
-      offset = row.end;
+      offset = EncodedRow.findEnd(value, offset);
     }
     found[count] = offset;
     rowCount = count;
-    valueBytes = totalBytes;
     offsets = found;
     return found;
   }

@@ -11,9 +11,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The recently used pages below the roots, and the changed pages that the store lacks. No result
- * depends on its size. A page may be changed only until the next {@link #flush}, which can evict
- * it. One thread at a time uses it.
+ * The recently used pages between the roots and the leaves, and the leaves and changed pages since
+ * the last {@link #flush}. No result depends on its size. A page may be changed only until the next
+ * {@link #flush}, which can evict it. One thread at a time uses it.
  */
 final class PageCache {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
@@ -36,6 +36,7 @@ final class PageCache {
   private final Object2ObjectLinkedOpenCustomHashMap<byte[], Page> pagesByKey =
       new Object2ObjectLinkedOpenCustomHashMap<>(KEY_STRATEGY);
   private final List<Page> dirtyPages = new ArrayList<>();
+  private final List<Page> leaves = new ArrayList<>();
   private long sizeBytes;
   private long flushedSizeBytes;
 
@@ -62,6 +63,9 @@ final class PageCache {
     }
     page.cachedBytes = page.estimateHeapBytes();
     sizeBytes += page.cachedBytes;
+    if (level == 0) {
+      leaves.add(page);
+    }
     return page;
   }
 
@@ -93,13 +97,18 @@ final class PageCache {
     }
   }
 
-  /** Stores the changed pages, and evicts those that exceed the size. */
+  /** Stores the changed pages, and evicts the leaves and the pages that exceed the size. */
   void flush() {
     for (Page page : dirtyPages) {
       store.putValue(page.key, page.getValue());
       page.isDirty = false;
     }
     dirtyPages.clear();
+    for (Page leaf : leaves) {
+      pagesByKey.remove(leaf.key);
+      sizeBytes -= leaf.cachedBytes;
+    }
+    leaves.clear();
     while (sizeBytes > maxBytes) {
       sizeBytes -= pagesByKey.removeFirst().cachedBytes;
     }

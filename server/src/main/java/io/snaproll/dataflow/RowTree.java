@@ -12,11 +12,12 @@ import org.jspecify.annotations.Nullable;
  * pages are entries of a {@link PageStore}. {@link TreeEditor} changes it, and {@link TreeCursor}
  * reads it.
  *
- * <p>Rows that fit two pages are one page of level 0. Otherwise a row's hash gives its level, and
- * the page of a level and a <em>lower bound</em> has the rows of that level between the bound,
- * which is a row of a higher level or none, and the next such row. So the stored bytes are a
- * function of the rows alone, whatever the order and the batches in which they came, and the files
- * of any replica can continue those of another.
+ * <p>A row's hash gives its level. While at most {@link #MAX_FLAT_BOUND_COUNT} rows have one above
+ * 0, the tree is <em>flat</em>: one page of level 0. Otherwise the page of a level and a <em>lower
+ * bound</em> has the rows of that level between the bound, which is a row of a higher level or
+ * none, and the next such row. So the stored bytes are a function of the rows alone, whatever the
+ * order and the batches in which they came, and the files of any replica can continue those of
+ * another.
  *
  * <p>The root is the highest level's only page. Its key is the arrangement's id and the encoded
  * key. Another page's key continues that with twice its level, plus 1 if the values of its bound
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowTree {
   static final int MAX_LEVEL_COUNT = Long.SIZE;
+  static final int MAX_FLAT_BOUND_COUNT = 2;
 
   /** Pages above the leaves seldom change, so they are larger. */
   private static final int UPPER_PAGE_FACTOR = 4;
@@ -37,11 +39,7 @@ final class RowTree {
    * @param pageBytes the mean size of a leaf; part of the lake format
    * @param rowOverheadBytes stands for all of a row but its values
    */
-  record Layout(PageCache pages, int pageBytes, int rowOverheadBytes) {
-    int maxFlatBytes() {
-      return 2 * pageBytes;
-    }
-  }
+  record Layout(PageCache pages, int pageBytes, int rowOverheadBytes) {}
 
   final Layout layout;
   final byte[] rootKey;

@@ -73,11 +73,13 @@ final class TreeEditor {
   void putRow(RowTree tree, EncodedRow row) throws IOException {
     if (foundLevel >= 0) {
       replaceRows(foundLevel, 1, row);
-    } else if (height > 0 || !isSmall(tree, path[0])) {
+    } else if (height > 0) {
       insertAtLevel(tree, row);
     } else {
       replaceRows(0, 0, row);
-      if (!isSmall(tree, path[0])) {
+      if (path[0].countRows() > RowTree.MAX_FLAT_BOUND_COUNT
+          && tree.computeLevel(row) > 0
+          && findFlatRows(tree) == null) {
         distributeRows(tree, path[0]);
       }
     }
@@ -85,16 +87,11 @@ final class TreeEditor {
 
   /** Removes the row, which exists, after which only {@link #seekRow} is valid. */
   void removeRow(RowTree tree, EncodedRow row) throws IOException {
+    boolean isBound = foundLevel > 0;
     removeAtLevel(tree, row);
-    if (tree.getRoot().getLevel() == 0) {
-      return;
-    }
-    long pathBytes = 0;
-    for (int level = 0; level <= height; level++) {
-      pathBytes += path[level].countNominalBytes(tree.layout.rowOverheadBytes());
-    }
-    if (pathBytes <= tree.layout.maxFlatBytes()) {
-      flattenIfSmall(tree);
+    List<EncodedRow> rows = isBound ? findFlatRows(tree) : null;
+    if (rows != null) {
+      flattenRows(tree, rows);
     }
   }
 
@@ -103,8 +100,21 @@ final class TreeEditor {
     Arrays.fill(path, null);
   }
 
-  private static boolean isSmall(RowTree tree, Page root) {
-    return root.countNominalBytes(tree.layout.rowOverheadBytes()) <= tree.layout.maxFlatBytes();
+  /** Returns all rows, or null if the tree must not be flat. */
+  private static @Nullable List<EncodedRow> findFlatRows(RowTree tree) throws IOException {
+    Page root = tree.getRoot();
+    if (root.getLevel() > 0 && root.countRows() > RowTree.MAX_FLAT_BOUND_COUNT) {
+      return null;
+    }
+    List<EncodedRow> rows = new ArrayList<>();
+    int boundCount = 0;
+    TreeCursor cursor = new TreeCursor(tree);
+    for (EncodedRow row; (row = cursor.readNextRow()) != null; rows.add(row)) {
+      if (tree.computeLevel(row) > 0 && ++boundCount > RowTree.MAX_FLAT_BOUND_COUNT) {
+        return null;
+      }
+    }
+    return rows;
   }
 
   private void replaceRows(int level, int count, @Nullable EncodedRow row) {
@@ -167,16 +177,7 @@ final class TreeEditor {
     }
   }
 
-  private void flattenIfSmall(RowTree tree) throws IOException {
-    List<EncodedRow> rows = new ArrayList<>();
-    long sizeBytes = 0;
-    TreeCursor cursor = new TreeCursor(tree);
-    for (EncodedRow row; (row = cursor.readNextRow()) != null; rows.add(row)) {
-      sizeBytes += row.countValueBytes() + tree.layout.rowOverheadBytes();
-      if (sizeBytes > tree.layout.maxFlatBytes()) {
-        return;
-      }
-    }
+  private void flattenRows(RowTree tree, List<EncodedRow> rows) throws IOException {
     for (EncodedRow row : rows) {
       var _ = seekRow(tree, row);
       removeAtLevel(tree, row);

@@ -7,7 +7,7 @@ package io.snaproll.lake;
  *
  * @param chunkBytes the heap of the sums at which a chunk of changes ends
  * @param batchBytes the heap of the row changes that operators sort and apply together
- * @param pageBytes the mean size of an arrangement's page
+ * @param pageBytes the mean size of a leaf of an arrangement's trees
  * @param yieldBytes the input after which a merge leaves its thread and can be stopped: about 10 ms
  * @param replicaBytes bounds {@code BufferLimits.replicaBytes}, whatever the heap
  * @param subscriptionBytes bounds {@code BufferLimits.subscriptionBytes}, whatever the heap
@@ -20,5 +20,5 @@ public record SizeThresholds(
     long replicaBytes,
     long subscriptionBytes) {
   public static final SizeThresholds DEFAULT =
-      new SizeThresholds(1 << 20, 1 << 20, 512, 8 << 20, 8 << 20, Long.MAX_VALUE);
+      new SizeThresholds(1 << 20, 1 << 20, 128, 8 << 20, 8 << 20, Long.MAX_VALUE);
 }

@@ -57,12 +57,18 @@ final class BucketEntries {
   byte[] @Nullable [] getAll(KeyBatch keys, int firstKeyIndex, int count) throws IOException {
     byte[] @Nullable [] values = new byte[count][];
     overlay.getAll(keys, firstKeyIndex, values);
+    getSealedValues(keys, firstKeyIndex, values);
+    return values;
+  }
+
+  /** Like {@link KeyIndex#getAll}, for keys that the current overlay lacks. */
+  void getSealedValues(KeyBatch keys, int firstKeyIndex, byte[] @Nullable [] values)
+      throws IOException {
     Overlay sealed = sealedOverlay;
     if (sealed != null) {
       sealed.getAll(keys, firstKeyIndex, values);
     }
     diskReadCount += index.getAll(keys, firstKeyIndex, values);
-    return values;
   }
 
   byte @Nullable [] get(KeyBatch keys, int keyIndex) throws IOException {

@@ -5,8 +5,8 @@ import io.snaproll.lake.Lake;
 import io.snaproll.runtime.Environment;
 
 /**
- * The sizes of the write path's buffers. They shrink with a heap below 3 GiB, of which they take an
- * eighth when all are full. No result depends on them.
+ * The sizes of the write path's buffers. They shrink with a small heap or many buckets, so that
+ * they take at most an eighth of the heap when all are full. No result depends on them.
  *
  * @param replicaBytes bounds a bucket's overlay, its sealed overlay and the durable part of its
  *     tail, each
@@ -14,9 +14,14 @@ import io.snaproll.runtime.Environment;
  * @param prefetchBytes the events that one pipeline has read and not begun to merge
  * @param maxOverlappedBytes the largest snapshot whose events may be in memory beside another's of
  *     that size
+ * @param cacheBytes the pages that an operator bucket keeps; a further 1/32 of the heap for all
  */
 record BufferLimits(
-    long replicaBytes, long subscriptionBytes, long prefetchBytes, long maxOverlappedBytes) {
+    long replicaBytes,
+    long subscriptionBytes,
+    long prefetchBytes,
+    long maxOverlappedBytes,
+    long cacheBytes) {
   private static final long MAX_SCALED_HEAP_BYTES = 3L << 30;
 
   static BufferLimits of(Environment environment, Lake lake) {
@@ -24,10 +29,11 @@ record BufferLimits(
     int bucketCount = layout.countBuckets() + layout.countOperatorBuckets();
     long heapBytes = Math.min(MAX_SCALED_HEAP_BYTES, environment.heapBytes());
     return new BufferLimits(
-        Math.min(lake.thresholds().replicaBytes(), heapBytes / 32 / bucketCount),
+        Math.min(lake.thresholds().replicaBytes(), environment.heapBytes() / 32 / bucketCount),
         Math.min(lake.thresholds().subscriptionBytes(), heapBytes / 64 / bucketCount),
         heapBytes / 64,
-        environment.heapBytes() / 32);
+        environment.heapBytes() / 32,
+        environment.heapBytes() / 32 / Math.max(1, layout.countOperatorBuckets()));
   }
 
   /** Returns the size beyond which the events of a snapshot are merged from a local file. */

@@ -134,15 +134,14 @@ final class OperatorMerger implements Merger {
     Schema schema = lake.catalog().getVersions().findSchema(snapshotId);
     if (stage == null || schema.version() != schemaVersion) {
       schemaVersion = schema.version();
+      long cacheBytes = BufferLimits.of(environment, lake).cacheBytes();
       stage =
           new Stage(
               schema.views().stream().filter(view -> !erasedViews.contains(schema, view)).toList(),
               stageNumber,
-              new OperatorPages(entries),
+              new OperatorPages(entries, cacheBytes - cacheBytes / 4),
               new Stage.Sizes(
-                  lake.thresholds().pageBytes(),
-                  lake.thresholds().batchBytes(),
-                  BufferLimits.of(environment, lake).replicaBytes() / 2));
+                  lake.thresholds().pageBytes(), lake.thresholds().batchBytes(), cacheBytes / 8));
     }
     return stage;
   }

@@ -67,6 +67,12 @@ public final class KeyBatch {
     offsets[size] = bytes.size();
   }
 
+  /** Only for a batch that no other thread has seen. */
+  public void clear() {
+    bytes.clear();
+    size = 0;
+  }
+
   public int size() {
     return size;
   }

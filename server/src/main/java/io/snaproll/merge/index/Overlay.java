@@ -160,12 +160,27 @@ public final class Overlay {
   }
 
   public void put(KeyBatch keys, int keyIndex, ByteWriter value) {
+    appendEntry(findSlotIndex(keys, keyIndex), keys, keyIndex, value.array(), value.size());
+  }
+
+  /** Like {@link #put}, but overwrites a value of equal length, whose offset then stays. */
+  public void replace(KeyBatch keys, int keyIndex, byte[] value) {
     int slotIndex = findSlotIndex(keys, keyIndex);
+    if (slots[slotIndex] != 0
+        && spillFile == null
+        && entry.end - entry.valueOffset == value.length) {
+      System.arraycopy(value, 0, entry.array, entry.valueOffset, value.length);
+    } else {
+      appendEntry(slotIndex, keys, keyIndex, value, value.length);
+    }
+  }
+
+  private void appendEntry(int slotIndex, KeyBatch keys, int keyIndex, byte[] value, int length) {
     boolean isNew = slots[slotIndex] == 0;
     slots[slotIndex] = (keys.getHash(keyIndex) << Integer.SIZE) | getEndOffset();
     keys.writeKey(keyIndex, entries);
-    entries.writeUnsigned(value.size());
-    entries.writeRaw(value.array(), 0, value.size());
+    entries.writeUnsigned(length);
+    entries.writeRaw(value, 0, length);
     if (isNew && ++entryCount > slots.length / 2) {
       growSlots();
     }
