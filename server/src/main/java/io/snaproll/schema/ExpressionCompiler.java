@@ -97,6 +97,10 @@ final class ExpressionCompiler {
     return compileAs(node, ColumnType::isNumeric, "a number");
   }
 
+  private TypedExpression compileWholeNumber(Expression node) {
+    return compileAs(node, type -> type.isNumeric() && type.scale() == 0, "an integer");
+  }
+
   TypedExpression compileText(Expression node) {
     return compileAs(node, ColumnType::isVarchar, "a VARCHAR");
   }
@@ -181,10 +185,7 @@ final class ExpressionCompiler {
       case MULTIPLY -> Arithmetic.multiply(compileNumber(first), compileNumber(last), source.get());
       case DIVIDE -> Division.divide(compileNumber(first), compileNumber(last), source.get());
       case MODULO ->
-          Division.findRemainder(
-              compileAs(first, ColumnType::isInteger, "an integer"),
-              compileAs(last, ColumnType::isInteger, "an integer"),
-              source.get());
+          Division.findRemainder(compileWholeNumber(first), compileWholeNumber(last), source.get());
       case ROUND -> compileRounding(call, RoundingMode.HALF_UP, source);
       case TRUNC -> compileRounding(call, RoundingMode.DOWN, source);
       case ABS -> compileAbsoluteValue(compileNumber(first), source.get());

@@ -69,7 +69,9 @@ public sealed interface Formula {
   record Quotient(ColumnType type, Formula dividend, Formula divisor, RoundingMode rounding)
       implements Formula {}
 
-  /** The remainder of two integers, with the dividend's sign; NULL if the divisor is 0. */
+  /**
+   * The remainder of two numbers of scale 0, with the dividend's sign; NULL if the divisor is 0.
+   */
   record Remainder(ColumnType type, Formula dividend, Formula divisor) implements Formula {}
 
   /** LIKE, in whose pattern a backslash escapes any character, and {@code _} is a code point. */

@@ -37,12 +37,13 @@ final class Uniqueness {
             Expressions.substituteSlots(fixed, columns),
             FlatSelect.combineFilters(select, conditions));
       }
-      case Relation.Group group ->
-          IntStream.range(0, group.keys().size())
-              .allMatch(
-                  i ->
-                      fixed.contains(new Slot(i))
-                          || Expressions.isConstant(group.keys().get(i).expression()));
+      case Relation.Group group -> {
+        List<Expression> keys =
+            FlatSelect.flatten(group.input(), List.of(), Term.listExpressions(group.keys()))
+                .values();
+        yield IntStream.range(0, keys.size())
+            .allMatch(i -> fixed.contains(new Slot(i)) || Expressions.isConstant(keys.get(i)));
+      }
       case Relation.Union union -> isUniqueUnion(union, fixed);
       case Relation.Join join -> {
         JoinGraph graph = new JoinGraph(join);

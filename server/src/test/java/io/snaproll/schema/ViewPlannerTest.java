@@ -220,6 +220,7 @@ class ViewPlannerTest {
           true  | orders o JOIN refunds r ON r.fee = o.cents
           true  | orders o JOIN refunds USING (order_id) JOIN items USING (order_id)
           true  | orders o JOIN (SELECT seller_id, COUNT(*) c FROM orders GROUP BY 1) t USING (seller_id)
+          true  | orders o WHERE email NOT IN (SELECT parent_id FROM orders)
           true  | orders o, (SELECT AVG(cents) mean FROM orders) t WHERE o.cents > t.mean
           """)
   void givesABudgetToAJoinThatCanMultiplyChanges(boolean hasBudget, String from) {

@@ -75,7 +75,7 @@ class ViewFunctionTest {
       EXTRACT(year FROM day); EXTRACT(isoyear FROM day); EXTRACT(week FROM day); EXTRACT(QUARTER FROM day)
       EXTRACT(month FROM seen_at); EXTRACT(day FROM seen_at); EXTRACT(doy FROM day); EXTRACT(dow FROM day)
       EXTRACT(isodow FROM day); EXTRACT(hour FROM seen_at AT TIME ZONE 'Asia/Kolkata'); EXTRACT(minute FROM seen_at)
-      EXTRACT(second FROM seen_at); EXTRACT(epoch FROM seen_at); EXTRACT(epoch FROM day) / 8
+      EXTRACT(second FROM seen_at); EXTRACT(epoch FROM seen_at); EXTRACT(epoch FROM day) / 8; n % EXTRACT(day FROM day)
       date_bin('15 minutes', seen_at, '2001-01-01T00:05:00Z'); date_bin(INTERVAL '10 days', seen_at, DATE '2030-01-01')
       day + n; n + day; day - n; day - CAST(seen_at AS DATE); day < seen_at; day >= DATE '2027-01-02' - INTERVAL '1' DAY
       GREATEST(n, price, 0); LEAST(n, price); LEAST(day, CAST(seen_at AS DATE)); GREATEST(n)

@@ -59,7 +59,7 @@ final class FormulaSql {
           "COALESCE(" + joinList(coalesce.operands(), this::format) + ")";
       case Formula.Quotient quotient -> formatQuotient(quotient);
       case Formula.Remainder remainder ->
-          formatUnscaled(remainder.dividend(), 0) + " % " + format(remainder.divisor());
+          formatUnscaled(remainder.dividend(), 0) + " % " + formatUnscaled(remainder.divisor(), 0);
       case Formula.Like like ->
           "%s LIKE %s ESCAPE '\\'".formatted(format(like.text()), quoteText(like.pattern()));
       case Formula.MappedCase mapped -> formatMappedCase(mapped);
