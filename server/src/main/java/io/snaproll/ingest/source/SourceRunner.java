@@ -172,6 +172,7 @@ final class SourceRunner {
       return new SourceStep.RequireCopy(getEpoch());
     }
     hasFailed = true;
+    environment.recordJobFailure();
     LOG.atWarn()
         .addKeyValue("source", settings.sourceName())
         .addKeyValue("error", error)
