@@ -125,7 +125,11 @@ public final class PostgresConnector implements SourceConnector {
     CatalogMonitor monitor =
         new CatalogMonitor(session, reader, settings.droppedPartitionPolicy(), position, catalog);
 
-    Session replication = sessions.openReplicationSession(name);
+    boolean isPaced = session.measureRoundTripMicros() <= ReadPacer.MAX_ROUND_TRIP_MICROS;
+    Session replication =
+        isPaced
+            ? sessions.openReplicationSession(name, ReadPacer.RECEIVE_BUFFER_BYTES)
+            : sessions.openReplicationSession(name);
     int processId = replication.getProcessId();
     WalReceiver receiver =
         new WalReceiver(
@@ -133,7 +137,8 @@ public final class PostgresConnector implements SourceConnector {
             ("START_REPLICATION SLOT %1$s LOGICAL %2$s"
                     + " (proto_version '1', publication_names '%1$s', messages 'true')")
                 .formatted(name, Position.formatLsn(position.commit().lsn())),
-            "source-" + settings.sourceName() + "-receiver");
+            "source-" + settings.sourceName() + "-receiver",
+            isPaced ? new ReadPacer() : null);
     try {
       // Nobody else can move the slot from now on, and both sessions are on the same server.
       Slot slot = Slot.fetchSlot(session, name, position.commit());

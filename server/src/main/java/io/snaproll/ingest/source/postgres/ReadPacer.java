@@ -11,6 +11,12 @@ package io.snaproll.ingest.source.postgres;
 final class ReadPacer {
   static final long PAUSE_MICROS = 30_000;
 
+  /** The kernel joins rows only once the receive window is closed, so that must be small. */
+  static final int RECEIVE_BUFFER_BYTES = 64 << 10;
+
+  /** With a longer round trip, that window would limit the rate, so the reader is not paced. */
+  static final long MAX_ROUND_TRIP_MICROS = 1_000;
+
   private static final long MIN_BACKLOG_MICROS = 250_000;
   private static final long MAX_QUEUE_MICROS = 1_000;
 

@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
@@ -60,6 +61,17 @@ final class Session implements AutoCloseable {
   int getProcessId() throws SQLException {
     // A proxy may replace the id of the connection's startup.
     return queryRow("SELECT pg_backend_pid()").getInt(0);
+  }
+
+  /** Returns the shortest of a few round trips. */
+  long measureRoundTripMicros() throws SQLException {
+    long minNanos = Long.MAX_VALUE;
+    for (int i = 0; i < 5; i++) {
+      long startNanos = System.nanoTime();
+      execute("SELECT");
+      minNanos = Math.min(minNanos, System.nanoTime() - startNanos);
+    }
+    return TimeUnit.NANOSECONDS.toMicros(minNanos);
   }
 
   CopyManager getCopyManager() throws SQLException {

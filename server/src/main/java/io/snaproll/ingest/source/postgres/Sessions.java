@@ -18,6 +18,8 @@ final class Sessions implements AutoCloseable {
   /** The longest silence of a server. A stream gets a keepalive after a third of it. */
   static final int TIMEOUT_SECONDS = 30;
 
+  private static final String REPLICATION_OPTIONS = "&replication=database&preferQueryMode=simple";
+
   /** The join skips what an older server does not know. */
   private static final String SETTINGS_SQL =
       """
@@ -47,7 +49,14 @@ final class Sessions implements AutoCloseable {
   }
 
   Session openReplicationSession(String applicationName) throws SQLException {
-    return connect(applicationName, "&replication=database&preferQueryMode=simple");
+    return connect(applicationName, REPLICATION_OPTIONS);
+  }
+
+  /** The receive buffer is fixed, instead of growing with the traffic. */
+  Session openReplicationSession(String applicationName, int receiveBufferBytes)
+      throws SQLException {
+    return connect(
+        applicationName, REPLICATION_OPTIONS + "&receiveBufferSize=" + receiveBufferBytes);
   }
 
   /** The options that the connector needs go last in the URL, where they override the user's. */

@@ -40,7 +40,7 @@ final class WalReceiver implements AutoCloseable {
   private final Session session;
   private final CopyDual copy;
   private final CopyReader reader;
-  private final ReadPacer pacer = new ReadPacer();
+  private final @Nullable ReadPacer pacer;
   private final Thread thread;
   private final BlockingQueue<byte[]> queue = new LinkedBlockingQueue<>();
   private final Semaphore freeBytes = new Semaphore(QUEUE_BYTES);
@@ -51,7 +51,9 @@ final class WalReceiver implements AutoCloseable {
   private final ArrayDeque<byte[]> drainedMessages = new ArrayDeque<>();
 
   /** Takes over {@code session}; {@code command} is a START_REPLICATION. */
-  WalReceiver(Session session, String command, String threadName) throws SQLException {
+  WalReceiver(Session session, String command, String threadName, @Nullable ReadPacer pacer)
+      throws SQLException {
+    this.pacer = pacer;
     this.session = session;
     copy = session.getCopyManager().copyDual(command);
     reader = session.createReader(copy);
@@ -108,8 +110,8 @@ final class WalReceiver implements AutoCloseable {
           sendStatus(receivedLsn);
         }
         queue.add(message);
-        if (message[0] != KEEPALIVE) {
-          pauseForBacklog(ByteBuffer.wrap(message));
+        if (pacer != null && message[0] != KEEPALIVE) {
+          pauseForBacklog(pacer, ByteBuffer.wrap(message));
         }
       }
     } catch (IOException | SQLException | InterruptedException | RuntimeException e) {
@@ -119,7 +121,8 @@ final class WalReceiver implements AutoCloseable {
     }
   }
 
-  private void pauseForBacklog(ByteBuffer message) throws InterruptedException {
+  private static void pauseForBacklog(ReadPacer pacer, ByteBuffer message)
+      throws InterruptedException {
     if (message.get(DATA_HEADER_BYTES) == 'B') {
       pacer.beginTransaction(message.getLong(DATA_HEADER_BYTES + 1 + Long.BYTES));
     }
