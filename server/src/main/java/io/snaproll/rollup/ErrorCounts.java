@@ -140,7 +140,7 @@ record ErrorCounts(long failedRowCount, long overflowCount, long joinBudgetCount
         counts.values().removeIf(count -> count == 0);
         long time = counts.firstLongKey();
         value[0] = time == Changes.NULL_TIME ? DimensionValue.NULL : DimensionValue.ofNumber(time);
-      } else if (i == view.shardDimensionIndex() && reader.layout().totals()) {
+      } else if (reader.layout().totals() && !TotalsDimensions.contains(view, i)) {
         continue;
       } else {
         reader.copyValues(i, oneSeries, value, 0, 1);

@@ -24,7 +24,8 @@ public final class SeriesFilter {
   private long[] rankedValues = LongArrays.EMPTY_ARRAY;
 
   /**
-   * Creates a filter for the view's groups, or for its {@code totals} over the shard dimension.
+   * Creates a filter for the view's groups, or for its {@code totals}, which ignore the filters of
+   * the dimensions that they lack.
    *
    * @param filters has a filter or null for each dimension of the view
    */
@@ -39,6 +40,7 @@ public final class SeriesFilter {
     for (int i = 0; i < filters.length; i++) {
       if (i != view.timeDimensionIndex()
           && filters[i] instanceof DimensionFilter.ValueList list
+          && (!totals || TotalsDimensions.contains(view, i))
           && (dimension < 0 || i == view.shardDimensionIndex())) {
         dimension = i;
         listedValues = list.values();

@@ -225,8 +225,8 @@ public final class Shard {
   }
 
   /**
-   * Opens a view at a snapshot. With {@code totals}, the cells are summed over the shard dimension,
-   * which the reader then lacks.
+   * Opens a view at a snapshot. With {@code totals}, the cells are summed over all but the {@link
+   * TotalsDimensions}.
    *
    * @throws SnapshotUnavailableException if the snapshot is not readable
    */

@@ -12,7 +12,6 @@ import io.snaproll.schema.View;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,11 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class SliceSet {
   private static final int MAX_SLICE_SHARE_DIVISOR = 3;
 
-  /**
-   * @param shardPosition the index of the shard value in a series key
-   */
   private record RecordLayout(
-      int shardPosition, int errorCountIndex, long[] addends, Slice.Key totalsKey) {}
+      View view, int[] seriesDimensions, long[] addends, Slice.Key totalsKey) {}
 
   private final long maxBytes;
   private final Consumer<Slice.Key> oversizeListener;
@@ -105,10 +101,7 @@ public final class SliceSet {
     layoutsByViewId.put(
         view.id(),
         new RecordLayout(
-            Arrays.binarySearch(dimensions, view.shardDimensionIndex()),
-            view.errorCountIndex(),
-            new long[view.accumulatorCount()],
-            new Slice.Key(view.id(), null)));
+            view, dimensions, new long[view.accumulatorCount()], new Slice.Key(view.id(), null)));
     Slice slice = new Slice(schema, view, key, getSnapshotId());
     slicesByKey.put(key, slice);
     sizeBytes += slice.getSizeBytes();
@@ -253,13 +246,21 @@ public final class SliceSet {
     change.readAddends(layout.addends());
     int sign = change.isRetraction() ? -1 : 1;
     keyReader.seek(keyStart);
-    for (int i = 0; i < layout.shardPosition(); i++) {
-      var _ = DimensionValue.read(keyReader);
+    totalsSeriesKey.clear();
+    DimensionValue shardValue = null;
+    View view = layout.view();
+    for (int dimension : layout.seriesDimensions()) {
+      int valueStart = keyReader.position();
+      DimensionValue value = DimensionValue.read(keyReader);
+      if (dimension == view.shardDimensionIndex()) {
+        shardValue = value;
+      } else if (TotalsDimensions.contains(view, dimension)) {
+        totalsSeriesKey.writeRaw(change.array(), valueStart, keyReader.position() - valueStart);
+      }
     }
-    int valueStart = keyReader.position();
-    Slice groups = slicesByKey.get(new Slice.Key(change.viewId(), DimensionValue.read(keyReader)));
+    Slice groups = slicesByKey.get(new Slice.Key(view.id(), requireNonNull(shardValue)));
     Slice totals = slicesByKey.get(layout.totalsKey());
-    if (layout.errorCountIndex() >= 0 && layout.addends()[layout.errorCountIndex()] != 0) {
+    if (view.errorCountIndex() >= 0 && layout.addends()[view.errorCountIndex()] != 0) {
       Stream.of(groups, totals).filter(Objects::nonNull).forEach(this::removeSlice);
       return;
     }
@@ -269,10 +270,6 @@ public final class SliceSet {
     }
     if (totals != null) {
       markChanged(totals);
-      int valueEnd = keyReader.position();
-      totalsSeriesKey.clear();
-      totalsSeriesKey.writeRaw(change.array(), keyStart, valueStart - keyStart);
-      totalsSeriesKey.writeRaw(change.array(), valueEnd, keyStart + keyLength - valueEnd);
       totals.addChange(
           totalsSeriesKey.array(), 0, totalsSeriesKey.size(), time, layout.addends(), sign);
     }

@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The shape of a table. A view has two: one with every dimension, and one of totals, without the
- * shard dimension.
+ * The shape of a table. A view has two: one with every dimension, and one of totals, with the
+ * {@link TotalsDimensions}.
  *
  * @param seriesDimensions the indexes of the dimensions that identify a series: all but the time
  * @param emptyTable stands for this table in every shard until its first change, and never changes
@@ -48,7 +48,7 @@ record TableLayout(
     int[] seriesDimensions =
         IntStream.range(0, view.storedDimensions().size())
             .filter(i -> i != view.timeDimensionIndex())
-            .filter(i -> !totals || i != view.shardDimensionIndex())
+            .filter(i -> !totals || TotalsDimensions.contains(view, i))
             .toArray();
     return new TableLayout(
         view,

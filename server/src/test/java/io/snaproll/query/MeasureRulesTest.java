@@ -6,6 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.query.execute.OrderedRows;
+import io.snaproll.query.execute.PointQuery;
+import io.snaproll.query.execute.ShardSet;
+import io.snaproll.query.format.QueryResult;
+import io.snaproll.query.plan.Query;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.Slice;
 import io.snaproll.rollup.SliceSet;
@@ -133,6 +138,28 @@ final class MeasureRulesTest {
     assertThat(encodeBase(view, keys.get(2))).isNull();
     commitRows();
     assertThat(encodeBase(view, keys.get(2))).isEmpty();
+  }
+
+  @Test
+  void totalsWithoutAnIdOrThePreviousTimeEqualTheirSlice() {
+    View view = fixture.schema.findView("v5").orElseThrow();
+    Slice.Key key = new Slice.Key(view.id(), null);
+    commitRows(createRow(1, 0, "a", 1));
+    slices.addBasePart(slices.createSlice(fixture.schema, view, key), encodeBase(view, key), true);
+    slices.activateSlices();
+    Object[] withFee = createRow(2, 1, "a", 1);
+    withFee[5] = 150L;
+    commitRows(createRow(1, 0, "a", 1), createRow(1, 1, "a", 1), withFee);
+
+    Query query =
+        fixture.parser.parse(
+            "v5?group_by=hour&measures=mean_fee&hour.gte=1970-01-01T00:00:00Z&hour.lt=1970-01-03T00:00:00Z");
+    ShardSet remote = new ShardSet(new Shard[1], null, slices.getIndex());
+    OrderedRows rows = PointQuery.plan(query, remote, snapshotId).execute(null);
+    assertThat(RollupFixture.formatJson(QueryResult.ofRows(query, rows)))
+        .endsWith("[[\"1970-01-01T00:00:00Z\",null],[\"1970-01-02T00:00:00Z\",1.50000000]]");
+    assertThat(fixture.parser.parse("v5?group_by=seller&measures=mean_fee").readsTotals())
+        .isFalse();
   }
 
   private byte[] encodeBase(View view, Slice.Key key) {

@@ -126,7 +126,13 @@ public final class RuleViews {
         createPlan(List.of(DAY, UNIT), 1, 0, Aggregate.LABELS, Aggregate.MEAN),
         createPlan(
             List.of(SELLER), -1, -1, Aggregate.MAX_AMOUNT, Aggregate.LABELS, Aggregate.TOTAL),
-        createPlan(List.of(UNIT, HOUR, SELLER), -1, 1, Aggregate.LAST_AT, Aggregate.LABELS));
+        createPlan(
+            List.of(UNIT, HOUR, SELLER),
+            -1,
+            1,
+            Aggregate.LAST_AT,
+            Aggregate.LABELS,
+            Aggregate.MEAN_FEE));
   }
 
   private static ViewPlan createPlan(

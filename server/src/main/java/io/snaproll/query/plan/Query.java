@@ -4,7 +4,9 @@ import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.DimensionFilter;
 import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.TimeRanges;
+import io.snaproll.rollup.TotalsDimensions;
 import io.snaproll.schema.Grant;
+import io.snaproll.schema.Measure;
 import io.snaproll.schema.View;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,7 @@ public final class Query {
   private final TimeRanges timeRanges;
   private final ResultShape shape;
   private final boolean byTime;
+  private final boolean readsTotals;
   private final long limit;
   private final ReadOptions options;
   private final QueryKey cacheKey;
@@ -42,6 +45,7 @@ public final class Query {
     int timeIndex = view.timeDimensionIndex();
     timeRanges = TimeRanges.of(timeIndex < 0 ? null : filters[timeIndex]);
     byTime = shape.layout().timeType() != null;
+    readsTotals = canReadTotals();
   }
 
   private Query(Query source, KeyPartition partition, QueryKey cacheKey) {
@@ -52,6 +56,7 @@ public final class Query {
     timeRanges = source.timeRanges;
     shape = source.shape;
     byTime = source.byTime;
+    readsTotals = source.readsTotals;
     limit = source.limit;
     options = source.options;
     requiredGrant = source.requiredGrant;
@@ -204,21 +209,37 @@ public final class Query {
     return limit;
   }
 
-  /** Returns whether the shards' totals over the shard dimension can answer the query. */
+  /** Returns whether the shards' totals can answer the query. */
   public boolean readsTotals() {
-    int shardIndex = view.shardDimensionIndex();
-    return filters[shardIndex] == null && getKeyPosition(shardIndex) < 0 && !hasExtremes();
+    return readsTotals;
+  }
+
+  /**
+   * Totals also add the cells of all previous times, which have only distinct counts. A filter of
+   * the hidden dimension of a view without GROUP BY selects its one shard.
+   */
+  private boolean canReadTotals() {
+    if (view.dimensions().isEmpty() || filters[view.shardDimensionIndex()] != null) {
+      return false;
+    }
+    for (int i = 0; i < view.dimensions().size(); i++) {
+      if (!TotalsDimensions.contains(view, i) && (filters[i] != null || getKeyPosition(i) >= 0)) {
+        return false;
+      }
+    }
+    for (Measure measure : shape.layout().measures()) {
+      if (measure.rule() != Measure.Rule.SUM && measure.rule() != Measure.Rule.AVERAGE) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns whether a row is a minimum or a maximum over cells, which are then read one by one. */
   public boolean combinesExtremes() {
     int timeIndex = view.timeDimensionIndex();
-    return hasExtremes()
+    return shape.layout().extremes().length > 0
         && !(hasSeriesLocalRows() && (timeIndex < 0 || isConstantInRow(timeIndex)));
-  }
-
-  private boolean hasExtremes() {
-    return shape.layout().extremes().length > 0;
   }
 
   private boolean isConstantInRow(int dimensionIndex) {
@@ -233,7 +254,7 @@ public final class Query {
   /** Returns whether each result row comes from at most one series of a shard. */
   public boolean hasSeriesLocalRows() {
     for (int i = 0; i < filters.length; i++) {
-      boolean summed = i == view.shardDimensionIndex() && readsTotals();
+      boolean summed = readsTotals && !TotalsDimensions.contains(view, i);
       if (i != view.timeDimensionIndex() && !summed && !isConstantInRow(i)) {
         return false;
       }
