@@ -24,6 +24,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +34,7 @@ class LoadBalancerTest {
   private final Map<String, List<Integer>> portsByTarget = new ConcurrentHashMap<>();
   private final List<HttpsServer> servers = new ArrayList<>();
   private final AtomicInteger failedCheckCount = new AtomicInteger();
+  private final AtomicInteger hangingCount = new AtomicInteger();
   private final CompletableFuture<?> testEnd = new CompletableFuture<>();
   private volatile int readinessStatus = 200;
   private volatile String livenessBody = "{\"status\":\"live\"}";
@@ -86,6 +89,53 @@ class LoadBalancerTest {
       testEnd.complete(null);
       servers.forEach(server -> server.stop(0));
     }
+  }
+
+  @Test
+  void nodesThatCatchUpGetABoundedNumberOfReadsAndTheRestIsRefusedAtOnce() throws Exception {
+    assumeTrue(ProcessGroup.isOnPath("haproxy"), "haproxy is not on the PATH");
+    RunMonitor monitor = new RunMonitor();
+    try (ProcessGroup processes = new ProcessGroup(monitor);
+        ApiClient client = startBalancer(processes);
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      livenessBody = "{\"status\":\"live\",\"phase\":\"catching_up\"}";
+      readinessStatus = 503;
+      monitor.requireWithin(
+          Duration.ofMinutes(1), "the checks fail", () -> failedCheckCount.get() >= 20);
+      try {
+        for (int index = 0; index < 600; index++) {
+          String target = "/v1/rollups/v?hangs=" + index;
+          var _ = executor.submit(() -> repeatUntilTestEnd(client, target));
+        }
+        monitor.requireWithin(
+            Duration.ofMinutes(1),
+            "HAProxy refuses a read without queueing it",
+            () -> isRefusedAsOverload(client));
+        monitor.requireWithin(
+            Duration.ofMinutes(1), "the nodes get reads", () -> hangingCount.get() > 0);
+        assertThat(hangingCount.get()).isLessThanOrEqualTo(64 * LoadBalancer.NODE_COUNT);
+      } finally {
+        testEnd.complete(null);
+      }
+    } finally {
+      servers.forEach(server -> server.stop(0));
+    }
+  }
+
+  private int repeatUntilTestEnd(ApiClient client, String target) throws InterruptedException {
+    int status = 0;
+    while (!testEnd.isDone()) {
+      status = client.sendOnce("GET", target, "");
+      Thread.sleep(100);
+    }
+    return status;
+  }
+
+  /** A read that waits in the queue gets its 503 only after 2 s. */
+  private static boolean isRefusedAsOverload(ApiClient client) {
+    long startNanos = System.nanoTime();
+    return !client.isAnswered(0, "/health/live")
+        && Duration.ofNanos(System.nanoTime() - startNanos).toMillis() < 1_000;
   }
 
   private void assertOnlyReadsAreRepeated(ApiClient client, String phase)
@@ -181,6 +231,11 @@ class LoadBalancerTest {
       return readinessStatus;
     }
     if (target.startsWith("/health/")) {
+      return 200;
+    }
+    if (target.contains("hangs=")) {
+      hangingCount.incrementAndGet();
+      testEnd.join();
       return 200;
     }
     List<Integer> ports = portsByTarget.computeIfAbsent(target, _ -> new CopyOnWriteArrayList<>());

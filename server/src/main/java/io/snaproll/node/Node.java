@@ -205,6 +205,11 @@ public final class Node {
         && serve.isCaughtUp();
   }
 
+  /** Returns whether the other nodes could not answer all reads while this one restored. */
+  public boolean hasRestoredInOutage() {
+    return startupGate.hasRestoredInOutage();
+  }
+
   public boolean isWarmingUp() {
     return warmingUp;
   }

@@ -1,12 +1,16 @@
 package io.snaproll.node;
 
+import static java.util.function.Predicate.not;
+
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Peers;
 import io.snaproll.cluster.PipelineProgress;
 import io.snaproll.common.RequestException;
+import io.snaproll.lake.Member;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.lake.Membership;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /**
  * Refuses events on a node that starts while no serving node has restored its shards, until all of
@@ -27,6 +31,8 @@ final class StartupGate {
   private final Executor executor;
   private long startMillis;
   private boolean sawOutage;
+  private volatile boolean outageOutlastedRestore;
+  private volatile boolean sawPeerRestoreInOutage;
   private volatile boolean closed;
 
   StartupGate(Cluster cluster) {
@@ -45,6 +51,18 @@ final class StartupGate {
     return closed;
   }
 
+  /**
+   * Returns whether this node serves shards, and restored them while some had no current replica.
+   * Silence alone proves that only if it lasts, because a starting node may find its peers late.
+   */
+  boolean hasRestoredInOutage() {
+    return servesShards() && (outageOutlastedRestore || sawPeerRestoreInOutage);
+  }
+
+  private boolean servesShards() {
+    return cluster.peers().getServeProgress(cluster.self()).snapshotId() >= 0;
+  }
+
   void checkOpen() {
     if (closed) {
       throw RequestException.unavailable("the serving nodes are restoring their shards");
@@ -54,6 +72,11 @@ final class StartupGate {
   private void update() {
     long elapsedMillis = cluster.environment().monotonicMillis() - startMillis;
     boolean isVisible = pipeline.findServedSnapshotId(Peers.ServeProgress::hasCaughtUp) >= 0;
+    if (!servesShards()) {
+      outageOutlastedRestore = elapsedMillis >= DISCOVERY_MILLIS && !isVisible;
+      sawPeerRestoreInOutage |=
+          outageOutlastedRestore && streamRestoringServers().anyMatch(not(cluster.self()::equals));
+    }
     boolean isRestoring = isAnyServerRestoring();
     if (elapsedMillis >= TIMEOUT_MILLIS || (isVisible && !(sawOutage && isRestoring))) {
       closed = false;
@@ -65,11 +88,15 @@ final class StartupGate {
   }
 
   private boolean isAnyServerRestoring() {
+    return (cluster.self().hasRole(Role.SERVE) && !cluster.isActingMember())
+        || streamRestoringServers().findAny().isPresent();
+  }
+
+  private Stream<Member> streamRestoringServers() {
     Membership membership = cluster.state().getMembership();
     Peers peers = cluster.peers();
-    return (cluster.self().hasRole(Role.SERVE) && !cluster.isActingMember())
-        || membership.listMembers(Role.SERVE).stream()
-            .filter(member -> peers.isLive(member) && !peers.getServeProgress(member).hasCaughtUp())
-            .anyMatch(member -> !membership.getShardIds(member.nodeId()).isEmpty());
+    return membership.listMembers(Role.SERVE).stream()
+        .filter(member -> peers.isLive(member) && !peers.getServeProgress(member).hasCaughtUp())
+        .filter(member -> !membership.getShardIds(member.nodeId()).isEmpty());
   }
 }

@@ -94,6 +94,10 @@ final class Machine {
     return ready;
   }
 
+  boolean hasRestoredInOutage() {
+    return node.hasRestoredInOutage();
+  }
+
   boolean isReadyForRequests() {
     return node != null && node.isReadyForRequests();
   }

@@ -173,6 +173,29 @@ class VisibilityScenarioTest {
     }
   }
 
+  @ScriptedTest
+  void onlyANodeThatNoPeerReplacesSkipsItsWarmUp(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 2, ALL_REPLICAS, 60_000)) {
+      cluster.commitRequest(cluster.getNode(0));
+      restartWithSlowRestore(cluster, List.of(cluster.getNode(1)));
+      assertThat(cluster.getNode(1).hasRestoredInOutage()).isFalse();
+
+      restartWithSlowRestore(cluster, cluster.simulation.machines);
+      assertThat(cluster.simulation.machines).allMatch(Machine::hasRestoredInOutage);
+    }
+  }
+
+  private static void restartWithSlowRestore(ScriptedCluster cluster, List<Machine> machines) {
+    machines.forEach(Machine::crash);
+    machines.forEach(Machine::start);
+    for (int index = 0; index < machines.size(); index++) {
+      machines.get(index).slowDownExecutor("restore", (4 + 5 * index) * SECOND);
+    }
+    cluster.scheduler.runFor(2 * SECOND);
+    machines.forEach(machine -> machine.slowDownExecutor("restore", 0));
+    cluster.waitUntilReady();
+  }
+
   /** An acknowledgement cannot wait without a bound, so a starved node breaks the 10 s. */
   @Test
   @ExpectedFailure("the served snapshot 10 s after the acknowledgement")

@@ -144,7 +144,7 @@ final class StatusEndpoints {
     } else if (node.findServe().filter(ServeService::isCatchingUp).isPresent()) {
       body.put("phase", "catching_up");
     } else if (node.isWarmingUp()) {
-      body.put("phase", node.isServing() ? "warming_up" : "catching_up");
+      body.put("phase", node.isServing() ? "warming_up" : "restoring");
     }
     return ApiResponse.ofJson(HttpResponseStatus.OK, body);
   }

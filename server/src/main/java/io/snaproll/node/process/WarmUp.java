@@ -30,8 +30,10 @@ import org.slf4j.LoggerFactory;
  * WarmUpQueries} to a listener of its own on loopback, which has the TLS and authentication of the
  * public one, but its own metrics.
  *
- * <p>A node that starts on a large lake is ready only afterwards. On a small lake it is ready at
- * once, and warms up when the lake has grown. Runs on a thread of its own.
+ * <p>A node that starts on a large lake is ready only afterwards, unless no other node answers
+ * meanwhile: the warm-up would then prolong the outage, so it follows readiness, and only if few
+ * clients send tiles. On a small lake it is ready at once, and warms up when the lake has grown.
+ * Runs on a thread of its own.
  */
 final class WarmUp {
   /** A smaller lake is a test or a trial, for which a quick start matters more. */
@@ -43,6 +45,8 @@ final class WarmUp {
   private static final Duration MAX_READINESS_DELAY = Duration.ofSeconds(7);
   private static final Duration MAX_BACKGROUND_DURATION = Duration.ofSeconds(20);
   private static final int MAX_REQUEST_COUNT = 100_000;
+  private static final Duration TRAFFIC_SAMPLE_DURATION = Duration.ofSeconds(2);
+  private static final int MIN_CLIENT_READ_COUNT = 2_000;
 
   /**
    * Its scans keep evicted tables, for which a smaller heap has no room during a load. Some
@@ -113,7 +117,16 @@ final class WarmUp {
 
   private void sendQueries(List<WarmUpConnection> connections, Duration maxDuration)
       throws InterruptedException, ExecutionException, TimeoutException {
-    waitUntil(node::isServing, RESTORE_POLL_INTERVAL);
+    waitUntil(() -> node.isServing() || wouldProlongOutage(), RESTORE_POLL_INTERVAL);
+    if (wouldProlongOutage()) {
+      node.setWarmingUp(false);
+      waitUntil(node::isServing, RESTORE_POLL_INTERVAL);
+      Thread.sleep(TRAFFIC_SAMPLE_DURATION);
+      if (node.findServe().orElseThrow().getInlineAttemptCount() >= MIN_CLIENT_READ_COUNT) {
+        LOG.info("Skipping the warm-up, because the clients' reads replace it");
+        return;
+      }
+    }
     long startMillis = environment.monotonicMillis();
     var _ = lastResponse.completeOnTimeout(null, maxDuration.toMillis(), TimeUnit.MILLISECONDS);
     WarmUpQueries queries =
@@ -134,6 +147,10 @@ final class WarmUp {
         .addKeyValue("refused_count", refusedCount.get())
         .addKeyValue("duration_ms", environment.monotonicMillis() - startMillis)
         .log("Warmed up");
+  }
+
+  private boolean wouldProlongOutage() {
+    return node.isWarmingUp() && node.hasRestoredInOutage();
   }
 
   private void sendNextQuery(

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -54,6 +55,7 @@ public final class ServeService {
   private final ScanCache scanCache;
   private final InlineReader inlineReader;
   private final AtomicInteger readCount = new AtomicInteger();
+  private final LongAdder inlineAttemptCount = new LongAdder();
 
   public ServeService(
       Cluster cluster, ChangeFeed feed, RollupStorage storage, long checkpointIntervalMillis) {
@@ -271,6 +273,7 @@ public final class ServeService {
   }
 
   private @Nullable Answer tryReadInline(List<Query> queries, ReadOptions options) {
+    inlineAttemptCount.increment();
     // A ranking by itself first tries the scan cache, which a page at one snapshot cannot use.
     Answer answer =
         inlineReader.tryRead(queries, options, queries.size() > 1 ? MAX_INLINE_RANKING_COUNT : 0);
@@ -373,6 +376,10 @@ public final class ServeService {
 
   public int countSlices() {
     return replicator.getServed().slices().countSlices();
+  }
+
+  public long getInlineAttemptCount() {
+    return inlineAttemptCount.sum();
   }
 
   public long getRemoteReadCount() {
