@@ -34,8 +34,8 @@ public final class ChangeWriter {
   private int entriesEnd = 1;
   private int entryCount;
 
-  /** The newest entry of each group, with linear probing. */
-  private int[] slots;
+  /** The hash and the newest entry of each group, with linear probing. */
+  private long[] slots;
 
   public ChangeWriter(int shardCount) {
     this(shardCount, 1);
@@ -45,7 +45,7 @@ public final class ChangeWriter {
     this.shardCount = shardCount;
     seriesKeys = new ByteWriter(expectedGroupCount * TYPICAL_KEY_BYTES);
     entries = new long[1 + expectedGroupCount * TYPICAL_ENTRY_LENGTH];
-    slots = new int[4 * Integer.highestOneBit(expectedGroupCount + 1)];
+    slots = new long[4 * Integer.highestOneBit(expectedGroupCount + 1)];
   }
 
   /**
@@ -69,7 +69,7 @@ public final class ChangeWriter {
     int hash = hashGroup(view.id(), time);
     int slotIndex = findSlotIndex(hash, view.id(), time);
     long[] addends = contribution.accumulators();
-    if (slots[slotIndex] == 0 || !tryAdd(slots[slotIndex], header, addends)) {
+    if (slots[slotIndex] == 0 || !tryAdd((int) slots[slotIndex], header, addends)) {
       int shardId =
           DimensionValue.computeShardId(contribution, view.shardDimensionIndex(), shardCount);
       putEntry(slotIndex, addEntry(pack(header, shardId), hash, time, addends));
@@ -89,7 +89,7 @@ public final class ChangeWriter {
     change.readAddends(addends);
     int hash = hashGroup(change.viewId(), time);
     int slotIndex = findSlotIndex(hash, change.viewId(), time);
-    if (slots[slotIndex] == 0 || !tryAdd(slots[slotIndex], change.header(), addends)) {
+    if (slots[slotIndex] == 0 || !tryAdd((int) slots[slotIndex], change.header(), addends)) {
       putEntry(slotIndex, addEntry(pack(change.header(), change.shardId()), hash, time, addends));
     }
   }
@@ -104,7 +104,7 @@ public final class ChangeWriter {
     addends[0] = weight;
     int hash = (int) HashCommon.mix(pack(view.id(), error.id()));
     int slotIndex = findSlotIndex(hash, view.id(), error.id());
-    if (slots[slotIndex] == 0 || !tryAdd(slots[slotIndex], header, addends)) {
+    if (slots[slotIndex] == 0 || !tryAdd((int) slots[slotIndex], header, addends)) {
       putEntry(slotIndex, addEntry(pack(header, 0), hash, error.id(), addends));
     }
   }
@@ -155,9 +155,9 @@ public final class ChangeWriter {
   /** Returns the slot of the group of {@link #seriesKey}, or the free slot that it would take. */
   private int findSlotIndex(int hash, int viewId, long time) {
     for (int index = hash & (slots.length - 1); ; index = (index + 1) & (slots.length - 1)) {
-      int entry = slots[index];
+      int entry = (int) slots[index];
       if (entry == 0
-          || (getHigh(entry + HASH_AND_SUM_COUNT) == hash
+          || ((int) (slots[index] >>> Integer.SIZE) == hash
               && getHigh(entry + HEADER_AND_SHARD_ID) >>> Changes.FLAG_BITS == viewId
               && entries[entry + TIME] == time
               && hasSeriesKey(entry))) {
@@ -201,22 +201,22 @@ public final class ChangeWriter {
   }
 
   private void putEntry(int slotIndex, int entry) {
-    slots[slotIndex] = entry;
+    slots[slotIndex] = pack(getHigh(entry + HASH_AND_SUM_COUNT), entry);
     if (++entryCount > slots.length / 2) {
       growSlots();
     }
   }
 
   private void growSlots() {
-    int[] oldSlots = slots;
-    slots = new int[oldSlots.length * 2];
-    for (int entry : oldSlots) {
-      if (entry != 0) {
-        int index = getHigh(entry + HASH_AND_SUM_COUNT) & (slots.length - 1);
+    long[] oldSlots = slots;
+    slots = new long[oldSlots.length * 2];
+    for (long slot : oldSlots) {
+      if (slot != 0) {
+        int index = (int) (slot >>> Integer.SIZE) & (slots.length - 1);
         while (slots[index] != 0) {
           index = (index + 1) & (slots.length - 1);
         }
-        slots[index] = entry;
+        slots[index] = slot;
       }
     }
   }

@@ -21,7 +21,27 @@ public final class ByteReader {
     return bytes[position++] & 0xFF;
   }
 
+  /** Up to 8 bytes are decoded without a loop, whose varying length would be mispredicted. */
   public long readUnsigned() {
+    byte first = bytes[position];
+    if (first >= 0) {
+      position++;
+      return first;
+    }
+    long word =
+        position <= bytes.length - Long.BYTES ? (long) ByteWriter.WORD.get(bytes, position) : -1;
+    long lastByteFlags = ~word & ByteWriter.CONTINUATION_BITS;
+    if (lastByteFlags == 0) {
+      return readBytewise();
+    }
+    position += (Long.numberOfTrailingZeros(lastByteFlags) + 1) >>> 3;
+    word &= lastByteFlags ^ (lastByteFlags - 1);
+    word = (word & 0x007F_007F_007F_007FL) | (word & 0x7F00_7F00_7F00_7F00L) >>> 1;
+    word = (word & 0x0000_3FFF_0000_3FFFL) | (word & 0x3FFF_0000_3FFF_0000L) >>> 2;
+    return (word & 0x0FFF_FFFFL) | (word & 0x0FFF_FFFF_0000_0000L) >>> 4;
+  }
+
+  private long readBytewise() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
       byte next = bytes[position++];

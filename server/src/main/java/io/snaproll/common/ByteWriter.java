@@ -1,9 +1,16 @@
 package io.snaproll.common;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A growable buffer for the variable-length encodings that {@link ByteReader} decodes. */
 public final class ByteWriter {
+  static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  static final long CONTINUATION_BITS = 0x8080_8080_8080_8080L;
+
   private static final int MAX_VARINT_BYTES = 10;
 
   private byte[] bytes;
@@ -25,6 +32,21 @@ public final class ByteWriter {
   /** Writes {@code value} as an unsigned LEB128 integer. */
   public void writeUnsigned(long value) {
     reserve(MAX_VARINT_BYTES);
+    if (value >>> 7 == 0) {
+      bytes[size++] = (byte) value;
+    } else if (value >>> 56 == 0) {
+      long word = (value & 0x0FFF_FFFFL) | (value << 4 & 0x0FFF_FFFF_0000_0000L);
+      word = (word & 0x0000_3FFF_0000_3FFFL) | (word << 2 & 0x3FFF_0000_3FFF_0000L);
+      word = (word & 0x007F_007F_007F_007FL) | (word << 1 & 0x7F00_7F00_7F00_7F00L);
+      int unusedByteCount = Long.numberOfLeadingZeros(word) >>> 3;
+      WORD.set(bytes, size, word | CONTINUATION_BITS >>> (Byte.SIZE * (unusedByteCount + 1)));
+      size += Long.BYTES - unusedByteCount;
+    } else {
+      writeBytewise(value);
+    }
+  }
+
+  private void writeBytewise(long value) {
     while ((value & ~0x7FL) != 0) {
       bytes[size++] = (byte) (value | 0x80);
       value >>>= 7;
