@@ -2,6 +2,7 @@ package io.snaproll.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
 import io.snaproll.change.ChangeReader;
 import io.snaproll.change.ChangeWriter;
 import io.snaproll.common.ByteReader;
@@ -12,6 +13,7 @@ import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.merge.index.RankRange;
 import io.snaproll.schema.View;
 import java.io.IOException;
+import java.math.RoundingMode;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +35,11 @@ final class DeferredSums {
   private static final int MAX_DEPTH = Integer.SIZE / LEVEL_BITS;
   private static final int MAX_PART_COUNT = 256;
   private static final int INNER_NODE_DIVISOR = 4;
-  private static final int TYPICAL_RECORD_BYTES = 24;
+  private static final int TYPICAL_RECORD_BYTES = 32;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
-  /** So many consecutive times of a series have one rank, since a shard stores them together. */
-  private static final int TIMES_PER_RANK = 4_096;
+  /** Thousands of consecutive times of a series have one rank: a shard stores them together. */
+  private static final int TIME_BITS_PER_RANK = 12;
 
   /** The groups of a longer series key have ranks of their own, which bounds the bytes of one. */
   private static final int MAX_SHARED_RANK_KEY_BYTES = 256;
@@ -50,6 +52,7 @@ final class DeferredSums {
   private final int bucketId;
   private final int shardCount;
   private final long maxNodeBytes;
+  private final int timeShift;
 
   DeferredSums(Lake lake, BucketEntries entries, View view, int bucketId) {
     this.entries = entries;
@@ -57,16 +60,17 @@ final class DeferredSums {
     this.bucketId = bucketId;
     shardCount = lake.config().shardCount();
     maxNodeBytes = lake.thresholds().chunkBytes();
+    timeShift =
+        Math.min(
+            LongMath.log2(view.timeBucketWidth(), RoundingMode.FLOOR) + TIME_BITS_PER_RANK,
+            Long.SIZE - 1);
   }
 
   /** Returns the rank of the group of a record whose series key {@code change} has just read. */
   long readRank(ChangeReader change, int keyLength) {
     long keyHash = KeyBatch.computeHash(change.array(), change.seriesKeyOffset(), keyLength);
     long time = change.readTime();
-    long timeGroup =
-        keyLength > MAX_SHARED_RANK_KEY_BYTES
-            ? time
-            : time / view.timeBucketWidth() / TIMES_PER_RANK;
+    long timeGroup = keyLength > MAX_SHARED_RANK_KEY_BYTES ? time : time >> timeShift;
     return (keyHash + timeGroup * GOLDEN_RATIO) >>> Integer.SIZE;
   }
 

@@ -21,6 +21,7 @@ import java.util.function.BiFunction;
  * @param coordinator the single thread that owns all control state; it re-evaluates that state
  *     after each task, and blocks only on the local index, in a small step of the live pipeline
  * @param lazyMergeExecutor for replicas whose lookups wait for the lake
+ * @param backfillExecutor for the steps of backfills, which take what queries and commits leave
  * @param largeCompactionExecutor one thread, so that the disk holds one large temporary file
  */
 record MergeContext(
@@ -32,6 +33,7 @@ record MergeContext(
     Workers liveWorkers,
     Workers replayWorkers,
     Executor lazyMergeExecutor,
+    Executor backfillExecutor,
     Executor flushExecutor,
     Executor compactionExecutor,
     Executor largeCompactionExecutor,
@@ -86,6 +88,8 @@ record MergeContext(
         Workers.create(
             environment::createBackgroundExecutor, "merge-replay", environment.processorCount()),
         environment.createExecutor("merge-lazy", IO_THREAD_COUNT),
+        environment.createBackgroundExecutor(
+            "merge-backfill", Math.min(environment.processorCount(), IO_THREAD_COUNT)),
         environment.createBackgroundExecutor("merge-flush", IO_THREAD_COUNT),
         environment.createMaintenanceExecutor("index-compaction", COMPACTION_THREAD_COUNT),
         environment.createMaintenanceExecutor("index-large-compaction", 1),
@@ -109,6 +113,7 @@ record MergeContext(
         replayWorkers,
         replayWorkers,
         lazyMergeExecutor,
+        replayWorkers.mergeExecutor(),
         flushExecutor,
         compactionExecutor,
         largeCompactionExecutor,

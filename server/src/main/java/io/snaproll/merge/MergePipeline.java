@@ -45,6 +45,7 @@ final class MergePipeline {
   private final PipelineInput input;
   private int runningTaskCount;
   private boolean live;
+  private boolean hasBackfillStep;
 
   /** From its first oversized chunk on, a step merges one bucket at a time. */
   private boolean hasOversizedChunks;
@@ -118,15 +119,15 @@ final class MergePipeline {
     }
     MergeContext.Workers workers =
         live || isNodeStarting ? context.liveWorkers() : context.replayWorkers();
-    Executor mergeExecutor = isLazy() ? context.lazyMergeExecutor() : workers.mergeExecutor();
     if (runningTaskCount == 0 && !isReading() && !mustWaitForFlush()) {
       if (hasInput()) {
-        startTasks(hasOversizedChunks ? 1 : MAX_TASK_COUNT, () -> {}, mergeExecutor);
+        startTasks(hasOversizedChunks ? 1 : MAX_TASK_COUNT, () -> {}, chooseExecutor(workers));
       } else {
         long firstSnapshotId = input.getTakenSnapshotId() + 1;
         PipelineInput.Step step = input.beginStep(replicas, workers);
         if (step != null) {
-          startStep(step, hasBackfillStep(firstSnapshotId), mergeExecutor);
+          hasBackfillStep = findBackfillStep(firstSnapshotId);
+          startStep(step, chooseExecutor(workers));
         }
       }
     }
@@ -219,16 +220,22 @@ final class MergePipeline {
     return sealedBytes > maxSealedBytes;
   }
 
+  private Executor chooseExecutor(MergeContext.Workers workers) {
+    if (isLazy()) {
+      return context.lazyMergeExecutor();
+    }
+    return live && hasBackfillStep ? context.backfillExecutor() : workers.mergeExecutor();
+  }
+
   /** Returns whether the input that was taken from {@code firstSnapshotId} on may have one. */
-  private boolean hasBackfillStep(long firstSnapshotId) {
-    long lastId = input.getTakenSnapshotId();
+  private boolean findBackfillStep(long firstSnapshotId) {
+    long lastId = Math.max(firstSnapshotId, input.getTakenSnapshotId());
     return LongStream.rangeClosed(
             Math.max(firstSnapshotId, lastId - MAX_CHECKED_SNAPSHOT_COUNT), lastId)
         .anyMatch(context.backfillSteps()::mayHaveStep);
   }
 
-  private void startStep(
-      PipelineInput.Step step, boolean hasBackfillStep, Executor workerExecutor) {
+  private void startStep(PipelineInput.Step step, Executor workerExecutor) {
     hasOversizedChunks = false;
     boolean isDiskBound = replicas.stream().anyMatch(BucketReplica::isDiskBound);
     long taskCount =

@@ -146,7 +146,12 @@ final class Run implements AutoCloseable {
 
   /** Reads and checks as many slots as fit a buffer; see {@link RunFile#read}. */
   MemorySegment readSlots(int firstIndex) throws CorruptDataException {
-    int count = Math.min(RunFile.BUFFER_BYTES / SLOT_BYTES, blockCount + 1 - firstIndex);
+    return readSlots(firstIndex, blockCount);
+  }
+
+  /** Like {@link #readSlots(int)}, but none after {@code lastIndex}. */
+  MemorySegment readSlots(int firstIndex, int lastIndex) throws CorruptDataException {
+    int count = Math.min(RunFile.BUFFER_BYTES / SLOT_BYTES, lastIndex + 1 - firstIndex);
     MemorySegment slots = file.read((long) firstIndex * SLOT_BYTES, count * SLOT_BYTES);
     checkSlots(slots, firstIndex, count);
     return slots.asSlice(0, (long) count * SLOT_BYTES);

@@ -25,6 +25,10 @@ final class RunScan extends EntryCursor {
   private long[] blockOffsets = {};
 
   private int firstSlotIndex;
+
+  /** The end of the last block, once its slot has been read. */
+  private long endFileOffset;
+
   private byte[] buffer = {};
   private long bufferFileOffset;
   private int bufferedBytes;
@@ -44,6 +48,7 @@ final class RunScan extends EntryCursor {
   RunScan(Run run, RankRange range, long keyTags, BooleanSupplier isCancelled) {
     this.run = run;
     this.range = range;
+    endFileOffset = run.sizeBytes();
     this.keyTags = keyTags;
     this.isCancelled = isCancelled;
     nextBlockIndex = RunLayout.computeBlockIndex(range.start(), run.footer().blockCount());
@@ -94,10 +99,13 @@ final class RunScan extends EntryCursor {
   private void loadNextBlock() throws IOException {
     int blockIndex = nextBlockIndex++;
     if (blockIndex + 1 >= firstSlotIndex + blockOffsets.length) {
-      MemorySegment slots = run.readSlots(blockIndex);
+      MemorySegment slots = run.readSlots(blockIndex, endBlockIndex);
       firstSlotIndex = blockIndex;
       blockOffsets = new long[(int) (slots.byteSize() / Slots.SLOT_BYTES)];
       Arrays.setAll(blockOffsets, i -> Slots.getBlockOffset(slots, (long) i * Slots.SLOT_BYTES));
+      if (firstSlotIndex + blockOffsets.length > endBlockIndex) {
+        endFileOffset = blockOffsets[blockOffsets.length - 1];
+      }
     }
     long fileOffset = blockOffsets[blockIndex - firstSlotIndex];
     int length = Math.toIntExact(blockOffsets[blockIndex + 1 - firstSlotIndex] - fileOffset);
@@ -122,7 +130,7 @@ final class RunScan extends EntryCursor {
       throw new InterruptedIOException("the scan of " + run.file().path + " was cancelled");
     }
     int length =
-        Math.max(minLength, (int) Math.min(RunFile.BUFFER_BYTES, run.sizeBytes() - fileOffset));
+        Math.max(minLength, (int) Math.min(RunFile.BUFFER_BYTES, endFileOffset - fileOffset));
     bufferSource = readsOnlyFile ? null : run.findDownload(fileOffset, length);
     if (bufferSource == null) {
       readFile(fileOffset, length);
@@ -135,7 +143,7 @@ final class RunScan extends EntryCursor {
 
   private void readFile(long fileOffset, int length) throws IOException {
     prefetchedFileOffset = Math.max(prefetchedFileOffset, fileOffset);
-    while (prefetchedFileOffset < Math.min(fileOffset + READAHEAD_BYTES, run.sizeBytes())) {
+    while (prefetchedFileOffset < Math.min(fileOffset + READAHEAD_BYTES, endFileOffset)) {
       run.file().prefetch(prefetchedFileOffset, RunFile.BUFFER_BYTES);
       prefetchedFileOffset += RunFile.BUFFER_BYTES;
     }

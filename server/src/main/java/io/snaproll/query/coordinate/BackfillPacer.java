@@ -10,7 +10,7 @@ import io.snaproll.lake.Backfill;
  */
 final class BackfillPacer {
   /** The other views wait this long behind the steps. */
-  static final long TARGET_LATENCY_MILLIS = 500;
+  static final long TARGET_LATENCY_MILLIS = 300;
 
   private static final int MAX_GROWTH = 2;
 
