@@ -92,6 +92,54 @@ class SchemaChangesTest {
   }
 
   @Test
+  void givesAllViewsOfAChangeEachStepOnce() {
+    apply(createTwoViews(), new Command.SetRules(LogRules.CURRENT));
+    apply(new Command.TakeBackfillStep(1, 0, 10), new Command.TakeBackfillStep(1, 10, 20));
+    assertThat(state.getLatest().backfillStep())
+        .isEqualTo(new BackfillStep(2, List.of(0, 1), 0, 10));
+    apply(
+        new Command.TakeBackfillStep(1, 0, 10),
+        new Command.TakeBackfillStep(1, 10, 10),
+        new Command.TakeBackfillStep(1, 10, Backfill.END_POSITION + 1),
+        new Command.TakeBackfillStep(2, 10, 20),
+        new Command.AdvanceBackfill(0, 0));
+    assertThat(state.getLatest().backfillStep()).isNull();
+    assertThat(apply(createEvents(0))).isInstanceOf(Outcome.EventsCommitted.class);
+
+    apply(
+        new Command.ReportBackfill(0, 0, "overflow"),
+        new Command.TakeBackfillStep(1, 10, Backfill.END_POSITION));
+    assertThat(state.getLatest().backfillStep())
+        .isEqualTo(new BackfillStep(5, List.of(1), 10, Backfill.END_POSITION));
+    assertThat(apply(createEvents(0))).isInstanceOf(Outcome.Refused.class);
+  }
+
+  @Test
+  void continuesEachViewFromTheEndOfItsListedSteps() {
+    apply(createTwoViews(), new Command.AdvanceBackfill(0, 0));
+    apply(new Command.SetRules(LogRules.CURRENT));
+    long middle = Backfill.PHASE_LENGTH / 2;
+
+    apply(new Command.TakeBackfillStep(1, 0, 10));
+    assertThat(state.getLatest().backfillStep()).isEqualTo(new BackfillStep(3, List.of(1), 0, 10));
+    apply(new Command.TakeBackfillStep(1, middle, middle + 10));
+    assertThat(state.getLatest().backfillStep())
+        .isEqualTo(new BackfillStep(4, List.of(0), middle, middle + 10));
+  }
+
+  @Test
+  void estimatesTheRemainingTimeFromTheStepsSoFar() {
+    long quarter = Backfill.PHASE_LENGTH / 4;
+    Backfill backfill =
+        Backfill.create(0, "counts", 1, 1_000).addStep(1, new LogEntry(2, 0, 5_000, List.of()));
+    assertThat(backfill.estimateRemainingMillis()).isNull();
+
+    backfill = backfill.addStep(quarter, new LogEntry(9, 0, 65_000, List.of()));
+    assertThat(backfill.estimateRemainingMillis()).isBetween(180_000L, 240_000L);
+    assertThat(backfill.confirm(0, 1, 10).estimateRemainingMillis()).isNull();
+  }
+
+  @Test
   void dropsAViewThatOverflows() {
     apply(createView);
     apply(new Command.ReportBackfill(0, 1, "overflow"), new Command.ReportBackfill(0, 0, "other"));
@@ -143,6 +191,12 @@ class SchemaChangesTest {
     Manifest level1 = Json.MAPPER.treeToValue(json, Manifest.class);
     assertThat(new LakeState(CONFIG, catalog, level1).toManifest().schemaHistory())
         .isEqualTo(history);
+  }
+
+  private static Command createTwoViews() {
+    String ddl = VIEW_DDL + ";" + VIEW_DDL.replace("counts", "others");
+    return Command.ChangeSchema.create(
+        CONFIG.schema().compile(), new SchemaDefinition(ddl, Map.of()), 2);
   }
 
   private static Command createEvents(int schemaVersion) {

@@ -1,0 +1,60 @@
+package io.snaproll.query.coordinate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.snaproll.lake.Backfill;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+final class BackfillPacerTest {
+  private static final int MAX_STEP_COUNT = Backfill.computeStepCount(810_000_000_000L);
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  @Test
+  void stepsReachTheTargetLatencyAndNeverExceedIt() {
+    List<Long> latencies = runBackfill(_ -> HOUR_MILLIS);
+
+    assertThat(latencies).allMatch(millis -> millis <= BackfillPacer.TARGET_LATENCY_MILLIS + 5);
+    assertThat((long) latencies.size())
+        .isLessThan(2 * HOUR_MILLIS / BackfillPacer.TARGET_LATENCY_MILLIS * 11 / 10);
+  }
+
+  @Test
+  void publicationDoesNotStartWithTheStepsOfACheapScan() {
+    List<Long> latencies =
+        runBackfill(position -> position < Backfill.PHASE_LENGTH ? 100 : HOUR_MILLIS);
+
+    assertThat(latencies).allMatch(millis -> millis <= BackfillPacer.TARGET_LATENCY_MILLIS + 5);
+  }
+
+  @Test
+  void onlyOneStepIsLongWhenTheClusterSlows() {
+    List<Long> latencies =
+        runBackfill(position -> position < Backfill.PHASE_LENGTH / 2 ? 60_000 : 240_000);
+
+    assertThat(latencies)
+        .filteredOn(millis -> millis > 2 * BackfillPacer.TARGET_LATENCY_MILLIS)
+        .hasSize(1);
+  }
+
+  @Test
+  void viewOfAnEmptyTableTakesFewSteps() {
+    assertThat(runBackfill(_ -> 0)).hasSizeLessThan(60);
+    assertThat(new BackfillPacer(1).chooseEndPosition(0)).isEqualTo(Backfill.END_POSITION);
+  }
+
+  /** Returns each step's latency, given the time of a whole phase at the speed of a position. */
+  private static List<Long> runBackfill(LongUnaryOperator phaseMillis) {
+    BackfillPacer pacer = new BackfillPacer(MAX_STEP_COUNT);
+    List<Long> latencies = new ArrayList<>();
+    for (long position = 0, end; position < Backfill.END_POSITION; position = end) {
+      end = pacer.chooseEndPosition(position);
+      latencies.add(
+          20 + (end - position) * phaseMillis.applyAsLong(position) / Backfill.PHASE_LENGTH);
+      pacer.recordStep(position, end, latencies.getLast());
+    }
+    return latencies;
+  }
+}
