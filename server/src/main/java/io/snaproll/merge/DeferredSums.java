@@ -101,7 +101,10 @@ final class DeferredSums {
     ChangeWriter sums = createSums(content.size());
     addRecords(content.array(), RankRange.ALL, sums);
     byte[] summed = sums.finish();
-    if (summed.length < capacityBytes / 2) {
+    if (summed.length == 0) {
+      // To an operator bucket, an empty value is a deletion.
+      writeNode(new Node(nodeId, false, 0, 0));
+    } else if (summed.length < capacityBytes / 2) {
       content.clear();
       content.writeRaw(summed, 0, summed.length);
       appendPart(new Node(nodeId, false, 0, 0), content);

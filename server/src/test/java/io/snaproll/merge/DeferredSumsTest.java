@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.snaproll.change.ChangeReader;
 import io.snaproll.change.ChangeWriter;
 import io.snaproll.common.ByteWriter;
+import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.SizeThresholds;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.merge.index.FileKeyIndexFactory;
+import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.RankRange;
 import io.snaproll.schema.Contribution;
 import io.snaproll.schema.Projection;
@@ -21,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -89,16 +92,49 @@ final class DeferredSumsTest {
     }
   }
 
-  private byte[] createChanges(View view, int groupCount, long maxAmount) {
+  /** The compactions of an operator bucket remove the entries whose value is empty. */
+  @Test
+  void changesThatCancelLeaveNoEmptyPart() throws IOException {
+    Lake lake = createLake(256);
+    View view = lake.schema().findView("refunded").orElseThrow();
+    int bucketId = BucketLayout.MAX_BUCKET_COUNT;
+    try (FileKeyIndexFactory factory = new FileKeyIndexFactory(directory, lake)) {
+      KeyIndex index = factory.open(bucketId);
+      BucketEntries entries = new BucketEntries(index);
+      DeferredSums sums = new DeferredSums(lake, entries, view, bucketId);
+      ByteWriter changes = new ByteWriter();
+      for (int i = 0; i < 100; i++) {
+        ChangeWriter writer = new ChangeWriter(MergeModel.SHARD_COUNT);
+        var _ = writer.append(view, computeContribution(view, 1, 1), i % 2 == 0);
+        byte[] record = writer.finish();
+        changes.writeRaw(record, 0, record.length);
+      }
+      for (int snapshotId = 1; snapshotId <= 2; snapshotId++) {
+        sums.addChanges(changes);
+        entries.sealOverlay(new Snapshot(snapshotId, 0, 0, 0, List.of()), 0);
+        entries.writeSealedOverlay(snapshotId);
+      }
+      index.compact(KeyIndex.Tier.SMALL);
+
+      assertThat(sums.openReader(RankRange.ALL).readNextSums()).isEmpty();
+    }
+  }
+
+  private static Contribution computeContribution(View view, long sellerId, long amount) {
     Projection scan = view.scans().getFirst();
     RowBatch row = new RowBatch(scan.input(), 1);
-    row.addRow();
+    row.setLong(SELLER_INDEX, row.addRow(), sellerId);
+    row.setLong(AMOUNT_INDEX, 0, amount);
     Contribution contribution = new Contribution(scan);
+    assertThat(scan.evaluate(row, 0, contribution)).isTrue();
+    return contribution;
+  }
+
+  private byte[] createChanges(View view, int groupCount, long maxAmount) {
     ChangeWriter changes = new ChangeWriter(MergeModel.SHARD_COUNT);
     for (int i = 0; i < BATCH_SIZE; i++) {
-      row.setLong(SELLER_INDEX, 0, random.nextInt(groupCount));
-      row.setLong(AMOUNT_INDEX, 0, maxAmount - random.nextInt(100));
-      assertThat(scan.evaluate(row, 0, contribution)).isTrue();
+      Contribution contribution =
+          computeContribution(view, random.nextInt(groupCount), maxAmount - random.nextInt(100));
       var _ = changes.append(view, contribution, random.nextInt(5) == 0);
     }
     return changes.finish();
