@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 /**
  * What a workload sends and asks, and the model that knows the answers.
  *
+ * @param requiresFreshness whether a step with tiles also fails by its visible p99
  * @param dimensionRowCount the rows of sellers, products and rates that precede the history's
  *     events
  */
@@ -18,7 +19,8 @@ record Dataset(
     int dimensionRowCount,
     int historyEventCount,
     TileDistribution tiles,
-    AnswerModel model) {
+    AnswerModel model,
+    boolean requiresFreshness) {
 
   static String readStandardSchema() {
     return ProcessGroup.readResource("/marketplace.sql");
@@ -40,7 +42,8 @@ record Dataset(
         0,
         history.countOrders(),
         TileMix.STANDARD,
-        new Model(orders));
+        new Model(orders),
+        false);
   }
 
   static Dataset createNormalized(
@@ -60,7 +63,8 @@ record Dataset(
         rows.countDimensionRows(),
         historyEventCount,
         new NormalizedTileMix(views),
-        new NormalizedModel(rows, views));
+        new NormalizedModel(rows, views),
+        true);
   }
 
   /** The query that shows a snapshot to be visible. All views share their snapshots. */

@@ -1,10 +1,15 @@
 package io.snaproll.bench;
 
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 
 /** What the event stream did in one interval. Not thread-safe. */
 final class EventStats {
+  private static final Duration VISIBLE_P99_LIMIT = Duration.ofSeconds(1);
+  static final String STALENESS_REASON =
+      "visible p99 above " + VISIBLE_P99_LIMIT.toMillis() + " ms";
+
   /** Leaves room for acknowledgements that fall just outside the interval. */
   private static final double MIN_EVENT_RATE_SHARE = 0.97;
 
@@ -22,6 +27,10 @@ final class EventStats {
 
   /** Requests that were due but not sent, because too many earlier ones were unfinished. */
   long skippedRequestCount;
+
+  boolean isFresh() {
+    return visibility.countSlowerThan(VISIBLE_P99_LIMIT) * 100 <= visibility.getCount();
+  }
 
   boolean hasSustainedRate(int eventRate, double seconds) {
     return skippedRequestCount == 0

@@ -9,13 +9,12 @@ import java.util.List;
  * fails it. {@code duration} is the planned one; the CPU time runs until every event is visible.
  */
 record EventStepResult(int eventRate, Duration duration, EventStats events, CpuUsage cpuUsage) {
-  static final Duration VISIBLE_P99_LIMIT = Duration.ofSeconds(1);
 
   /** Empty if the step passed. */
   List<String> listFailureReasons() {
     List<String> reasons = new ArrayList<>();
-    if (events.visibility.countSlowerThan(VISIBLE_P99_LIMIT) * 100 > events.visibility.getCount()) {
-      reasons.add("visible p99 above " + VISIBLE_P99_LIMIT.toMillis() + " ms");
+    if (!events.isFresh()) {
+      reasons.add(EventStats.STALENESS_REASON);
     }
     if (!events.hasSustainedRate(eventRate, duration.toMillis() / 1e3)) {
       reasons.add("event rate not sustained");

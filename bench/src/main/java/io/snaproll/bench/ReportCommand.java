@@ -156,7 +156,8 @@ final class ReportCommand implements Callable<Integer> {
         events,
         sampleCounts,
         0,
-        new CpuUsage(step.duration().toNanos(), cpuNanos, Map.of()));
+        new CpuUsage(step.duration().toNanos(), cpuNanos, Map.of()),
+        false);
   }
 
   private void checkAnswers(

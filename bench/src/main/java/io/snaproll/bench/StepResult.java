@@ -14,7 +14,8 @@ record StepResult(
     EventStats events,
     Map<TileType, Long> checkedCounts,
     long staleSampleCount,
-    CpuUsage cpuUsage) {
+    CpuUsage cpuUsage,
+    boolean requiresFreshness) {
   static final Duration PAGE_P99_LIMIT = Duration.ofMillis(100);
 
   private static final double MAX_UNANSWERED_SHARE = 0.001;
@@ -34,6 +35,9 @@ record StepResult(
     }
     if (!events.hasSustainedRate(eventRate, seconds)) {
       reasons.add("event rate not sustained");
+    }
+    if (requiresFreshness && !events.isFresh()) {
+      reasons.add(EventStats.STALENESS_REASON);
     }
     if (staleSampleCount > 0) {
       reasons.add(staleSampleCount + " sampled answers too stale to check");

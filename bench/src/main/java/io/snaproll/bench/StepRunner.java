@@ -111,7 +111,8 @@ final class StepRunner {
         events,
         checkedCounts,
         staleCount,
-        usage);
+        usage,
+        workload.dataset.requiresFreshness());
   }
 
   private void printProgress(

@@ -37,6 +37,20 @@ class ScoringTest {
   }
 
   @Test
+  void staleViewsFailAStepOnlyIfItsWorkloadRequiresFreshness() {
+    QueryStats queries = new QueryStats();
+    queries.answeredCount = 1;
+    EventStats events = new EventStats();
+    events.visibility.recordNanos(1_010_000_000);
+    CpuUsage usage = new CpuUsage(1, 0, Map.of());
+    assertThat(
+            new StepResult(1, 0, 1, queries, events, Map.of(), 0, usage, true).listFailureReasons())
+        .containsExactly("visible p99 above 1000 ms");
+    assertThat(new StepResult(1, 0, 1, queries, events, Map.of(), 0, usage, false).hasPassed())
+        .isTrue();
+  }
+
+  @Test
   void eventStepPassesExactlyAtTheLimits() {
     assertThat(listEventFailureReasons(1, 970)).isEmpty();
     assertThat(listEventFailureReasons(2, 1000)).containsExactly("visible p99 above 1000 ms");
@@ -75,7 +89,8 @@ class ScoringTest {
     queries.answeredCount = 6000L - refusedTileCount;
     EventStats events = new EventStats();
     events.acknowledgedEventCount = acknowledgedEventCount;
-    return new StepResult(6000, 1000, 1, queries, events, Map.of(), 0, new CpuUsage(1, 0, Map.of()))
+    return new StepResult(
+            6000, 1000, 1, queries, events, Map.of(), 0, new CpuUsage(1, 0, Map.of()), false)
         .listFailureReasons();
   }
 }
