@@ -49,3 +49,21 @@ all sinks have a watermark beyond the time at which the sources emitted it. The 
 
 The stand-alone job took 63 to 67 µs and 220 bytes on a quiet machine, so the load doubled the times. The pair shows only that the reference is not the slower one.
 All eight of Flink's views equalled the model, in 2,719,977 groups.
+
+## The first runs
+
+No rate below is a result: the load average was 60 to 260, and other processes and the hypervisor took a third to a half of the cores of the one profiled run at full size.
+No answer was wrong in any run that ended.
+
+| run, after the full history unless stated | load average | outcome |
+| --- | --- | --- |
+| Three nodes, 87,000 events/s, 20,000 tiles/s | 230 to 260 | 5,000 to 20,000 events/s were acknowledged. A request got 429 for two minutes, which ended the run without a final check. |
+| The same with 10,000 tiles/s, on a later build | 60 to 70 | 71,000 events/s, visible p99 4.3 s. All 13 tile types and 6,299,558 groups equalled the model. |
+| One node, `--events-only search --duration 10s` | 80 to 130 | 21,709 events/s passed, on 2.1 of its 4 cores. 6,009,395 groups equalled the model, and `verify` passed. |
+| Tail drills `kill-leader`, `wipe-follower`, `old-tag`, `analysts`; 6,000 sellers, 3,000 events/s | 130 to 200 | 70,312 samples and the final state equalled the model. The killed node needed 65 s to be current. |
+
+The one node's last step took 100 µs an event: `merge` 25, `checkpoint-write` 22, `apply` 14, `ingest-write` 8, and the JIT compiler 5. `merge` and `apply` are single threads.
+It wrote 48 MB/s to disk, about 2,200 bytes for an event of 175. Its state was 35 bytes an event in the key index and 63 in the operators, against Flink's 242.
+Flink's includes the aggregates, which here are in the rollups and not counted.
+
+The rule for a step with tiles first omitted the limit on `send to visible`, because the standard workload has none. The second run's 4.3 s showed it.
