@@ -28,7 +28,7 @@ public final class SqlException extends RuntimeException {
     SqlState state =
         Stream.of(SqlState.values())
             .filter(known -> known.code().equals(code))
-            .findAny()
+            .findFirst()
             .orElse(SqlState.INVALID_PARAMETER_VALUE);
     return new SqlException(state, code, message, position);
   }

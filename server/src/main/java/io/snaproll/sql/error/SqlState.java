@@ -39,7 +39,10 @@ public enum SqlState {
   UNAVAILABLE("55000", ErrorCode.UNAVAILABLE),
   QUERY_CANCELED("57014", ErrorCode.UNPROCESSABLE),
   SNAPSHOT_TOO_OLD("72000", ErrorCode.SNAPSHOT_EXPIRED),
-  INTERNAL_ERROR("XX000", ErrorCode.INTERNAL);
+  INTERNAL_ERROR("XX000", ErrorCode.INTERNAL),
+  /** These two follow the states whose codes they share, which an error of the engine gets. */
+  VIEW_OVERFLOW("22003", ErrorCode.VIEW_OVERFLOW),
+  VIEW_FAILED("54000", ErrorCode.VIEW_FAILED);
 
   private final String code;
   private final ErrorCode errorCode;
@@ -60,8 +63,9 @@ public enum SqlState {
       case FORBIDDEN -> INSUFFICIENT_PRIVILEGE;
       case NOT_FOUND -> UNDEFINED_OBJECT;
       case SNAPSHOT_EXPIRED -> SNAPSHOT_TOO_OLD;
-      case TOO_LARGE, UNPROCESSABLE, VIEW_FAILED -> PROGRAM_LIMIT_EXCEEDED;
-      case VIEW_OVERFLOW -> NUMERIC_VALUE_OUT_OF_RANGE;
+      case TOO_LARGE, UNPROCESSABLE -> PROGRAM_LIMIT_EXCEEDED;
+      case VIEW_OVERFLOW -> VIEW_OVERFLOW;
+      case VIEW_FAILED -> VIEW_FAILED;
       case OVERLOADED -> INSUFFICIENT_RESOURCES;
       case CONFLICT, UNAVAILABLE -> UNAVAILABLE;
       case INTERNAL -> INTERNAL_ERROR;

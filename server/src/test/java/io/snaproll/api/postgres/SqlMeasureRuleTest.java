@@ -99,9 +99,16 @@ class SqlMeasureRuleTest {
         .containsExactly("9");
     assertRefused(connection, "SELECT SUM(product) FROM products", "22003", "overflowed");
     assertRefused(connection, "SELECT COUNT(*) FROM products", "22003", "(owner=2)");
-    for (String parameters : List.of("owner=2", "format=csv", "order_by=-product&limit=1")) {
+    for (String request :
+        List.of(
+            RawHttpClient.formatGet("/v1/rollups/products?owner=2"),
+            RawHttpClient.formatGet("/v1/rollups/products?format=csv"),
+            RawHttpClient.formatGet("/v1/rollups/products?order_by=-product&limit=1"),
+            RawHttpClient.formatPost(
+                "/v1/queries", "{\"queries\":[\"products?owner=1\",\"products\"]}"),
+            RawHttpClient.formatPost("/v1/sql", "{\"query\":\"SELECT * FROM products\"}"))) {
       try (RawHttpClient client = new RawHttpClient(node.httpPort)) {
-        client.send(RawHttpClient.formatGet("/v1/rollups/products?" + parameters));
+        client.send(request);
         assertThat(client.readResponse().body()).contains("\"status\":409", "view_overflow");
       }
     }
