@@ -5,6 +5,7 @@ import static io.snaproll.rollup.Blocks.SLOT_COUNT;
 import io.snaproll.rollup.segment.Scratch;
 import io.snaproll.rollup.segment.Scratch.LongArray;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
@@ -32,6 +33,7 @@ final class SortedBlocks {
   private final HeapReader reader;
   private final boolean excess;
   private final int width;
+  private final Scratch scratch;
 
   /** The oldest snapshot that the cursor reads. */
   private final long afterId;
@@ -39,9 +41,7 @@ final class SortedBlocks {
   /** Null if the cursor visits all blocks, instead of those that changed. */
   private final @Nullable UndoLog undoLog;
 
-  /**
-   * Pairs of a start time, and of a series or its rank above the complement of a record's index.
-   */
+  /** Pairs of a start time, and of a series or its rank above a record's index. */
   private final LongArray terms;
 
   private IntUnaryOperator seriesByRank = IntUnaryOperator.identity();
@@ -68,6 +68,7 @@ final class SortedBlocks {
     this.excess = excess;
     this.undoLog = undoLog;
     width = reader.layout().accumulatorCount();
+    this.scratch = scratch;
     terms = scratch.createArray(0);
     image = new long[width];
     addends = new long[width];
@@ -115,23 +116,44 @@ final class SortedBlocks {
   /** Orders the blocks by start time, then by rank. The arguments are inverse permutations. */
   void sortBlocks(IntUnaryOperator ranksBySeries, IntUnaryOperator newSeriesByRank) {
     seriesByRank = newSeriesByRank;
+    // Two stable counting sorts. The first reverses the records, so that the newest comes first.
+    int rankCount = 0;
+    Long2LongOpenHashMap pageOffsets = new Long2LongOpenHashMap();
     for (int term = 0; term < countTerms(); term++) {
-      terms.set(
-          2L * term + 1, encodeTerm(ranksBySeries.applyAsInt(getRank(term)), getRecordIndex(term)));
+      int rank = ranksBySeries.applyAsInt(getRank(term));
+      terms.set(2L * term + 1, encodeTerm(rank, getRecordIndex(term)));
+      rankCount = Math.max(rankCount, rank + 1);
+      pageOffsets.addTo(getStartTime(term), 2);
     }
-    it.unimi.dsi.fastutil.Arrays.quickSort(
-        0,
-        countTerms(),
-        (left, right) -> {
-          int order = Long.compare(getStartTime(left), getStartTime(right));
-          return order != 0
-              ? order
-              : Long.compare(terms.get(2L * left + 1), terms.get(2L * right + 1));
-        },
-        (left, right) -> {
-          terms.swap(2L * left, 2L * right);
-          terms.swap(2L * left + 1, 2L * right + 1);
-        });
+    LongArray termsByRank = sortByRank(rankCount);
+    long offset = 0;
+    for (long startTime : pageOffsets.keySet().longStream().sorted().toArray()) {
+      offset += pageOffsets.put(startTime, offset);
+    }
+    for (long index = 0; index < termsByRank.length(); index += 2) {
+      long startTime = termsByRank.get(index);
+      long targetIndex = pageOffsets.addTo(startTime, 2);
+      terms.set(targetIndex, startTime);
+      terms.set(targetIndex + 1, termsByRank.get(index + 1));
+    }
+  }
+
+  private LongArray sortByRank(int rankCount) {
+    LongArray offsets = scratch.createArray(rankCount + 1L);
+    for (int term = 0; term < countTerms(); term++) {
+      offsets.set(getRank(term) + 1, offsets.get(getRank(term) + 1) + 2);
+    }
+    for (int rank = 1; rank < rankCount; rank++) {
+      offsets.set(rank, offsets.get(rank) + offsets.get(rank - 1));
+    }
+    LongArray sorted = scratch.createArray(terms.length());
+    for (int term = countTerms() - 1; term >= 0; term--) {
+      long offset = offsets.get(getRank(term));
+      offsets.set(getRank(term), offset + 2);
+      sorted.set(offset, getStartTime(term));
+      sorted.set(offset + 1, terms.get(2L * term + 1));
+    }
+    return sorted;
   }
 
   /** Moves to the next block, or returns false at the end. */
@@ -241,7 +263,7 @@ final class SortedBlocks {
   }
 
   private static long encodeTerm(int rank, int recordIndex) {
-    return ((long) rank << Integer.SIZE) | Integer.toUnsignedLong(~recordIndex);
+    return ((long) rank << Integer.SIZE) | Integer.toUnsignedLong(recordIndex);
   }
 
   private int countTerms() {
@@ -257,6 +279,6 @@ final class SortedBlocks {
   }
 
   private int getRecordIndex(int term) {
-    return ~(int) terms.get(2L * term + 1);
+    return (int) terms.get(2L * term + 1);
   }
 }

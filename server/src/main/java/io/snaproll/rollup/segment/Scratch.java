@@ -3,6 +3,7 @@ package io.snaproll.rollup.segment;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -17,6 +18,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +29,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Scratch implements Closeable {
   private static final String FILE_PREFIX = "array-";
-  private static final long MAX_HEAP_BYTES = 1 << 20;
+
+  /** A store to a mapping can wait for the disk, and the JVM's safepoints wait with it. */
+  private static final long MAX_HEAP_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 256, 1 << 20, 32 << 20);
+
   private static final int ZERO_BUFFER_BYTES = 1 << 16;
   private static final int WRITES_PER_CANCELLATION_CHECK = 1 << 16;
-  private static final MemorySegment EMPTY = MemorySegment.ofArray(new long[0]);
 
   private final @Nullable Path directory;
   private final Closer closer = Closer.create();
@@ -66,16 +71,32 @@ public final class Scratch implements Closeable {
   public void close() throws IOException {
     try (closer) {
       for (LongArray array : mappedArrays) {
-        if (array.computeChecksum() != array.checksum) {
+        if (computeChecksum(array.memory) != array.checksum) {
           throw new IOException("a temporary array in " + directory + " failed its checksum");
         }
       }
     }
   }
 
+  private static long computeChecksum(MemorySegment values) {
+    long sum = 0;
+    for (long index = 0; index < values.byteSize() / Long.BYTES; index++) {
+      sum += values.getAtIndex(ValueLayout.JAVA_LONG, index) * computeWeight(index);
+    }
+    return sum;
+  }
+
+  /** An odd weight detects any change of one value. */
+  private static long computeWeight(long index) {
+    return HashCommon.mix(index) | 1;
+  }
+
   /** A growable array. Its growth throws UncheckedIOException if the disk fails or is full. */
   public final class LongArray {
-    private MemorySegment memory = EMPTY;
+    /** Null once the values are in {@link #memory}. */
+    private long @Nullable [] heapValues = {};
+
+    private MemorySegment memory = MemorySegment.NULL;
     private @Nullable FileChannel file;
     private long length;
 
@@ -89,19 +110,24 @@ public final class Scratch implements Closeable {
     }
 
     public long get(long index) {
-      return memory.getAtIndex(ValueLayout.JAVA_LONG, index);
+      long[] values = heapValues;
+      return values != null ? values[(int) index] : memory.getAtIndex(ValueLayout.JAVA_LONG, index);
     }
 
     public void set(long index, long value) {
       if (++writeCount % WRITES_PER_CANCELLATION_CHECK == 0 && isCancelled.getAsBoolean()) {
         throw new UncheckedIOException(new WriteCancelledException());
       }
+      if (heapValues != null) {
+        heapValues[(int) index] = value;
+        return;
+      }
       checksum += (value - get(index)) * computeWeight(index);
       memory.setAtIndex(ValueLayout.JAVA_LONG, index, value);
     }
 
     public void add(long value) {
-      if (length * Long.BYTES == memory.byteSize()) {
+      if (length == (heapValues != null ? heapValues.length : memory.byteSize() / Long.BYTES)) {
         ensureCapacity(length + length / 2 + 16);
       }
       set(length++, value);
@@ -117,38 +143,26 @@ public final class Scratch implements Closeable {
       length = 0;
     }
 
-    private long computeChecksum() {
-      long sum = 0;
-      for (long index = 0; index < memory.byteSize() / Long.BYTES; index++) {
-        sum += get(index) * computeWeight(index);
-      }
-      return sum;
-    }
-
-    /** An odd weight detects any change of one value. */
-    private static long computeWeight(long index) {
-      return HashCommon.mix(index) | 1;
-    }
-
     private void ensureCapacity(long capacity) {
       long sizeBytes = capacity * Long.BYTES;
       try {
-        if (file != null) {
-          memory = mapFile(file, sizeBytes);
+        long[] previous = heapValues;
+        if (previous == null) {
+          memory = mapFile(requireNonNull(file), sizeBytes);
           return;
         }
-        MemorySegment previous = memory;
-        heapBytes -= previous.byteSize();
+        heapBytes -= (long) previous.length * Long.BYTES;
         if (directory == null || heapBytes + sizeBytes <= MAX_HEAP_BYTES) {
           heapBytes += sizeBytes;
-          memory = MemorySegment.ofArray(new long[Math.toIntExact(capacity)]);
-        } else {
-          Path path = Files.createTempFile(directory, FILE_PREFIX, "");
-          file = closer.register(FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE));
-          memory = mapFile(file, sizeBytes);
-          mappedArrays.add(this);
+          heapValues = Arrays.copyOf(previous, Math.toIntExact(capacity));
+          return;
         }
-        memory.copyFrom(previous);
+        Path path = Files.createTempFile(directory, FILE_PREFIX, "");
+        file = closer.register(FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE));
+        memory = mapFile(file, sizeBytes).copyFrom(MemorySegment.ofArray(previous));
+        checksum = computeChecksum(MemorySegment.ofArray(previous));
+        heapValues = null;
+        mappedArrays.add(this);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -41,7 +41,7 @@ class ScratchChecksumTest {
 
   private static Scratch.LongArray createMappedArray(Scratch scratch) {
     Scratch.LongArray array = scratch.createArray(0);
-    new Random(1).longs(500_000).forEach(array::add);
+    new Random(1).longs(5_000_000).forEach(array::add);
     return array;
   }
 }
