@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 
-/** The declared types and their values. Two values of a type are equal in SQL as in Java. */
+/**
+ * The types of columns, and from {@link #TOTAL} on those that only expressions have. Two values of
+ * a type are equal in SQL as in Java.
+ */
 enum ColumnType {
   BOOLEAN("BOOLEAN"),
   SMALLINT("SMALLINT"),
@@ -20,7 +23,12 @@ enum ColumnType {
   TEXT("VARCHAR"),
   UUID_TEXT("VARCHAR(36)"),
   LONG_TEXT("VARCHAR"),
-  CHAR("CHAR(6)");
+  CHAR("CHAR(6)"),
+  /** A count, or a sum of small integers. PostgreSQL may divide it as a decimal. */
+  TOTAL("BIGINT"),
+  WIDE_CENTS("DECIMAL(38,2)"),
+  MEAN("DECIMAL(38,6)"),
+  TIMESTAMP("TIMESTAMP");
 
   private static final List<String> TEXTS =
       List.of(
@@ -41,8 +49,39 @@ enum ColumnType {
     return this == SMALLINT || this == INTEGER || this == BIGINT;
   }
 
+  boolean isIntegral() {
+    return isInteger() || this == TOTAL;
+  }
+
   boolean isNumeric() {
-    return isInteger() || this == CENTS || this == RATE;
+    return isIntegral() || getScale() > 0;
+  }
+
+  int getScale() {
+    return switch (this) {
+      case CENTS, WIDE_CENTS -> 2;
+      case MEAN -> 6;
+      case RATE -> 9;
+      default -> 0;
+    };
+  }
+
+  boolean isTemporal() {
+    return this == DATE || this == TIMESTAMPTZ || this == TIMESTAMP;
+  }
+
+  /** Returns whether one type is a date and the other a date or a time. */
+  boolean isDateBeside(ColumnType other) {
+    return isTemporal() && other.isTemporal() && (this == DATE || other == DATE);
+  }
+
+  /** Returns whether UNION ALL of this type and {@code other} is like a column of this type. */
+  boolean canHold(ColumnType other) {
+    return this == other
+        || (isVarchar() && other.isVarchar())
+        || (isNumeric() && other == SMALLINT)
+        || (this == BIGINT && other == INTEGER)
+        || (this == WIDE_CENTS && other == CENTS);
   }
 
   boolean isVarchar() {
@@ -64,6 +103,8 @@ enum ColumnType {
               .plusSeconds(1_800L * random.nextInt(-60, 60))
               .plusNanos(1_000L * random.nextInt(-1, 2))
               .toString();
+      case TIMESTAMP -> TIMESTAMPTZ.drawValue(random).toString().replace("Z", "");
+      case TOTAL, WIDE_CENTS, MEAN -> random.nextInt(9);
       case TEXT -> Draws.drawItem(random, TEXTS) + Draws.drawItem(random, TEXTS);
       case UUID_TEXT -> drawUuid(random);
       case LONG_TEXT ->
@@ -78,11 +119,11 @@ enum ColumnType {
     String text = "'" + drawValue(random).toString().replace("'", "''") + "'";
     return switch (this) {
       case BOOLEAN -> random.nextBoolean() ? "TRUE" : "FALSE";
-      case SMALLINT, INTEGER, BIGINT -> Integer.toString(random.nextInt(-3, 9));
-      case CENTS, RATE -> "0.0" + random.nextInt(10);
+      case SMALLINT, INTEGER, BIGINT, TOTAL -> Integer.toString(random.nextInt(-3, 9));
+      case CENTS, RATE, WIDE_CENTS, MEAN -> "0.0" + random.nextInt(10);
       case DATE, TIMESTAMPTZ -> declaration + " " + text;
       case LONG_TEXT -> "'xx'";
-      case TEXT, UUID_TEXT, CHAR -> text;
+      case TEXT, UUID_TEXT, CHAR, TIMESTAMP -> text;
     };
   }
 

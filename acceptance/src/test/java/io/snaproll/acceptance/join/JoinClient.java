@@ -92,23 +92,42 @@ final class JoinClient {
   }
 
   void readSnapshot(Query query, long snapshotId) {
-    assertThat(readRows(query, "snapshot=" + snapshotId)).isEqualTo(snapshotId);
+    Response response = requestRows(query, "snapshot=" + snapshotId);
+    if (!query.isRefusable() || response.status() != 400) {
+      assertThat(response.status()).as("%s: %s", query, response).isEqualTo(200);
+      assertThat(response.getSnapshotId()).isEqualTo(snapshotId);
+    }
+  }
+
+  /** Runs {@code sql}, which reads {@code view}, over HTTP. */
+  void readSql(View view, String sql, long snapshotId) {
+    String body =
+        JsonMapper.shared().writeValueAsString(Map.of("query", sql, "snapshot", snapshotId));
+    Response response =
+        recordAnswer(new Query("/v1/sql", view.addDefinition(sql)), "POST", "/v1/sql", body);
+    assertThat(response.status()).as("%s%s: %s", view.formatDdl(), sql, response).isEqualTo(200);
   }
 
   /** Returns the answer's snapshot id; {@code selector} is the parameter that chooses it. */
   long readRows(Query query, String selector) {
-    String path = "/v1/rollups/" + query.path() + "&" + selector;
+    return requestRows(query, selector).getSnapshotId();
+  }
+
+  private Response requestRows(Query query, String selector) {
+    return recordAnswer(query, "GET", "/v1/rollups/" + query.path() + "&" + selector, "");
+  }
+
+  private Response recordAnswer(Query query, String method, String path, String body) {
     return sendToAnyNode(
-            "serve",
-            client -> {
-              Response response = client.sendJson("GET", path, "", ATTEMPT_TIMEOUT);
-              if (response.status() == 200) {
-                List<String> rows = RowTexts.formatRows(response.getField("rows"));
-                history.addAnswer(response.getSnapshotId(), client.getUrl(), query, rows);
-              }
-              return response;
-            })
-        .getSnapshotId();
+        "serve",
+        client -> {
+          Response response = client.sendJson(method, path, body, ATTEMPT_TIMEOUT);
+          if (response.status() == 200) {
+            List<String> rows = RowTexts.formatRows(response.getField("rows"));
+            history.addAnswer(response.getSnapshotId(), client.getUrl(), query, rows);
+          }
+          return response;
+        });
   }
 
   void applyDdl(String ddl) {
@@ -132,6 +151,7 @@ final class JoinClient {
     if (Response.isRetryable(response.status())) {
       return false;
     }
+    assertThat(response.status()).as("%s%s", view.formatDdl(), response).isEqualTo(200);
     sessionSnapshotId.accumulateAndGet(response.getSnapshotId(), Math::max);
     return true;
   }

@@ -12,6 +12,7 @@ import io.snaproll.acceptance.source.PostgresDatabase;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -54,6 +55,7 @@ final class JoinHistory {
 
   /** Compares every answer with PostgreSQL's at its snapshot. No write may be in progress. */
   synchronized Counts assertAnswers(PostgresDatabase server) throws SQLException {
+    Map<String, String> failuresByView = new LinkedHashMap<>();
     try (ReferenceDatabase reference = new ReferenceDatabase(server, tables)) {
       List<Event> pendingEvents = new ArrayList<>();
       for (long snapshotId :
@@ -62,9 +64,12 @@ final class JoinHistory {
         if (answersBySnapshotId.containsKey(snapshotId)) {
           reference.applyEvents(pendingEvents);
           pendingEvents.clear();
-          assertSnapshot(snapshotId, reference);
+          compareSnapshot(snapshotId, reference, failuresByView);
         }
       }
+    }
+    if (!failuresByView.isEmpty()) {
+      fail(String.join("\n\n", failuresByView.values()));
     }
     return new Counts(
         answersBySnapshotId.keySet().size(),
@@ -73,7 +78,10 @@ final class JoinHistory {
         answersBySnapshotId.values().stream().mapToLong(answer -> answer.rows().size()).sum());
   }
 
-  private void assertSnapshot(long snapshotId, ReferenceDatabase reference) throws SQLException {
+  /** Keeps the first wrong answer of each view. */
+  private void compareSnapshot(
+      long snapshotId, ReferenceDatabase reference, Map<String, String> failuresByView)
+      throws SQLException {
     Map<String, List<String>> rowsBySql = new HashMap<>();
     for (Answer answer : answersBySnapshotId.get(snapshotId)) {
       List<String> expected = rowsBySql.get(answer.query().sql());
@@ -82,13 +90,15 @@ final class JoinHistory {
         rowsBySql.put(answer.query().sql(), expected);
       }
       if (!answer.rows().equals(expected)) {
-        fail(
-            "wrong answer at snapshot=%d from %s to %s%nmissing rows: %s%nunexpected rows: %s",
-            snapshotId,
-            answer.origin(),
-            answer.query(),
-            subtractRows(expected, answer.rows()),
-            subtractRows(answer.rows(), expected));
+        failuresByView.putIfAbsent(
+            answer.query().path().replaceFirst("\\?.*", ""),
+            "wrong answer at snapshot=%d from %s to %s%nmissing rows: %s%nunexpected rows: %s"
+                .formatted(
+                    snapshotId,
+                    answer.origin(),
+                    answer.query(),
+                    subtractRows(expected, answer.rows()),
+                    subtractRows(answer.rows(), expected)));
       }
     }
   }

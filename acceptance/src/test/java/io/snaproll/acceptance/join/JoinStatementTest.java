@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Forms of SQL that {@link RandomViews} does not draw, and those that are refused. */
+/** Forms of SQL that {@link RandomView} does not draw, and those that are refused. */
 class JoinStatementTest {
   private static final List<Column> COLUMNS =
       List.of(
@@ -73,7 +73,28 @@ class JoinStatementTest {
           "a.code IN (b.label, 'b ') AS d, COUNT(*) AS m FROM a JOIN b USING (id) GROUP BY 1",
           "a.id AS d, SUM(COALESCE(a.price, b.id)) AS m FROM a JOIN b USING (id) GROUP BY 1",
           "COALESCE(a.day, b.day) < '2027-01-02' AS d, COUNT(*) AS m"
-              + " FROM a JOIN b USING (id) GROUP BY 1");
+              + " FROM a JOIN b USING (id) GROUP BY 1",
+          "ref AS d, COUNT(*) AS m FROM a FULL JOIN b USING (ref) FULL JOIN c USING (ref) GROUP BY"
+              + " 1",
+          "c.id AS d, COUNT(b.id) AS m FROM c LEFT JOIN (a JOIN b USING (ref)) ON a.id = c.id GROUP"
+              + " BY 1",
+          "a.id AS d, COUNT(b.id) AS m FROM a LEFT JOIN b ON a.code = b.label GROUP BY 1",
+          "a.id AS d, COUNT(b.id) AS m FROM a FULL JOIN b ON a.price = b.ref GROUP BY 1",
+          "a.id AS d, COUNT(b.id) AS m FROM a LEFT JOIN b ON a.ref = b.id AND FALSE GROUP BY 1",
+          "x AS d, COUNT(*) AS m FROM (SELECT ref FROM a UNION SELECT price FROM b) u (x) GROUP BY"
+              + " 1",
+          "u.label AS d, COUNT(*) AS m FROM (SELECT DISTINCT * FROM a) u GROUP BY 1",
+          "ref AS d, SUM(a.price + b.price) AS m FROM a JOIN b USING (ref) GROUP BY 1",
+          "ref AS d, SUM(t.n) AS m FROM a, (SELECT COUNT(*) AS n FROM b WHERE ref = 1) t GROUP BY"
+              + " 1",
+          "ref AS d, COUNT(*) AS m FROM a WHERE id IN (SELECT ref FROM b) GROUP BY 1",
+          "ref AS d, COUNT(*) AS m FROM a WHERE id NOT IN (SELECT id FROM b WHERE ref = 1) GROUP BY"
+              + " 1",
+          "ref AS d, COUNT(*) AS m FROM a WHERE NOT EXISTS (SELECT 1 FROM b WHERE id = 1) GROUP BY"
+              + " 1",
+          "ref + 1 AS d, COUNT(*) AS m FROM a GROUP BY ref + 1 HAVING ref + 1 > 1",
+          "ref AS d, SUM(id) AS m FROM (SELECT ref, SUM(id) AS id FROM a GROUP BY ref, code) u"
+              + " GROUP BY 1");
 
   @AutoClose private static Cluster cluster;
 
@@ -115,26 +136,15 @@ class JoinStatementTest {
       delimiter = '|',
       textBlock =
           """
-          COUNT(*)              | a LEFT JOIN b USING (id)                    | LEFT JOIN
-          COUNT(*)              | a RIGHT OUTER JOIN b USING (id)             | RIGHT JOIN
-          COUNT(*)              | a FULL JOIN b USING (id)                    | FULL JOIN
-          COUNT(*)              | a NATURAL JOIN b                            | NATURAL JOIN
-          COUNT(*)              | a JOIN b USING (ref)                        | many-to-many
-          COUNT(*)              | a CROSS JOIN b                              | cross join
-          COUNT(*)              | a JOIN b ON a.ref < b.id                    | many-to-many
-          COUNT(*)              | a JOIN b ON a.ref = b.id OR a.id = b.id     | many-to-many
-          COUNT(*)              | a JOIN b ON b.ref = a.id JOIN c ON c.ref = a.id | many-to-many
-          COUNT(*)              | a JOIN (SELECT id FROM b) b USING (id)      | subquery
-          COUNT(*)              | a WHERE id IN (SELECT id FROM b)            | SELECT
-          COUNT(*)              | a WHERE EXISTS (SELECT 1 FROM b)            | SELECT
-          COUNT(*)              | a JOIN a USING (id)                         | used twice
-          COUNT(*)              | a JOIN b ON b.id = c.id JOIN c ON c.id = a.id | "c"
-          COUNT(ref)            | a JOIN b USING (id)                         | ambiguous
-          SUM(a.ref * b.ref)    | a JOIN b USING (id)                         | one table
-          SUM(a.price + b.price) | a JOIN b USING (id)                        | one table
-          MAX(b.ref)            | a JOIN b USING (id)                         | MAX
-          AVG(b.ref)            | a JOIN b USING (id)                         | AVG
-          COUNT(DISTINCT b.ref) | a JOIN b USING (id)                         | DISTINCT
+          COUNT(*)              | a NATURAL JOIN b                              | NATURAL JOIN
+          COUNT(*)              | a CROSS JOIN b                                | cross join
+          COUNT(*)              | a JOIN b ON a.ref < b.id                      | cross join
+          COUNT(*)              | a JOIN b ON a.ref = b.id OR a.id = b.id       | cross join
+          COUNT(*)              | a JOIN a USING (id)                           | used twice
+          COUNT(*)              | a JOIN b ON b.id = c.id JOIN c ON c.id = a.id | c.id
+          COUNT(ref)            | a JOIN b USING (id)                           | ambiguous
+          MAX(b.label)          | a JOIN b USING (id)                           | MAX
+          SUM(DISTINCT b.ref)   | a JOIN b USING (id)                           | DISTINCT
           """)
   void refusesByName(String measure, String from, String expectedDetail) {
     String ddl =

@@ -3,6 +3,7 @@ package io.snaproll.acceptance.join;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.acceptance.Fixtures;
 import io.snaproll.acceptance.cli.TamperingProxy;
 import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
@@ -13,13 +14,23 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@code verify} of joined views, in DuckDB and in Spark. */
 class JoinVerifyTest {
+  /** Ingestion cannot check its expression, which reads two tables. */
+  private static final View PRODUCTS =
+      new View(
+          "products",
+          "",
+          "SELECT o.seller_id, SUM(o.seller_id * r.amount_cents) AS product"
+              + " FROM refunds r JOIN orders o USING (order_id) GROUP BY 1",
+          List.of("seller_id"),
+          List.of("product"));
+
   @TempDir Path sparkDirectory;
 
   @Test
@@ -27,7 +38,11 @@ class JoinVerifyTest {
     Random random = new Random(Long.getLong("snaproll.join.spark.seed", 1) * 0x9E3779B97F4A7C15L);
     List<Table> tables = new ArrayList<>(RandomTables.drawTables(random, false));
     List<View> views = new ArrayList<>(Shop.VIEWS);
-    IntStream.range(0, 8).forEach(i -> views.add(RandomViews.drawView(random, tables, "v" + i)));
+    List<RandomView> randomViews = new ArrayList<>();
+    while (randomViews.size() < Integer.getInteger("snaproll.join.spark.views", 8)) {
+      randomViews.add(new RandomView(random, tables, randomViews, "v" + randomViews.size()));
+      views.add(randomViews.getLast().getView());
+    }
     tables.addAll(Shop.TABLES);
     try (Cluster cluster =
             Cluster.builder("join-verify")
@@ -61,8 +76,54 @@ class JoinVerifyTest {
           .contains("MISMATCH", "region_refunds", "'region': east")
           .doesNotContain("seller_daily_refunds", "west");
       assertThat(spark.exitCode()).as("%s", spark).isEqualTo(1);
-      assertThat(spark.standardOutput()).isEqualTo(duckDb.standardOutput());
+      assertThat(spark.standardOutput()).as("%s", spark).isEqualTo(duckDb.standardOutput());
+
+      assertOverflowIsNotCompared(cluster, client);
     }
+  }
+
+  private void assertOverflowIsNotCompared(Cluster cluster, JoinClient client) throws IOException {
+    client.applyDdl(PRODUCTS.formatDdl());
+    client.waitUntilReadable(PRODUCTS);
+    Event order =
+        new Event(
+            Shop.ORDERS,
+            Map.of("order_id", "huge", "seller_id", 1L << 40, "currency", "USD"),
+            1,
+            false);
+    Map<String, Object> refund =
+        Map.of(
+            "refund_id",
+            "huge",
+            "order_id",
+            "huge",
+            "refund_time",
+            Fixtures.NOON,
+            "amount_cents",
+            1L << 40);
+    String selector =
+        "--snapshot="
+            + client.commitEvents(List.of(order, new Event(Shop.REFUNDS, refund, 1, false)));
+    String views = "--view=products,seller_daily_refunds";
+    ProcessBuilder command =
+        SparkSubmit.buildCommand(
+            sparkDirectory, cluster.getLakeDirectory().toString(), cluster.getClient(0));
+    command.command().addAll(List.of(selector, views));
+    for (Launcher.Result result :
+        List.of(cluster.runVerify(selector, views), Launcher.runToCompletion(command))) {
+      assertThat(result.exitCode()).as("%s", result).isEqualTo(2);
+      assertThat(result.getOutput())
+          .contains("products: not compared", "seller_daily_refunds: comparing", "INCOMPLETE")
+          .doesNotContain("OK:", "region_refunds", "sellers: merging");
+    }
+    assertThat(cluster.runVerify("--view=absent").getOutput()).contains("view=absent is not ready");
+
+    selector =
+        "--snapshot="
+            + client.commitEvents(
+                List.of(new Event(Shop.ORDERS, Map.of("order_id", "huge"), 2, true)));
+    Launcher.Result amended = cluster.runVerify(selector, views);
+    assertThat(amended.exitCode()).as("%s", amended).isZero();
   }
 
   /** Adds one cent to one group. */

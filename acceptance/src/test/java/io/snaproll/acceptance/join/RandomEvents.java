@@ -36,6 +36,12 @@ final class RandomEvents {
     return table.key().values().stream().map(key -> drawEvent(table, key, hotShare, 0)).toList();
   }
 
+  /** Returns a delete for each key of {@code table}, which no earlier event supersedes. */
+  List<Event> drawAllDeletes(Table table) {
+    requestCount += 5;
+    return table.key().values().stream().map(key -> drawEvent(table, key, 0, 1)).toList();
+  }
+
   /** Mixes tables, inserts, updates, deletes, duplicates and stale versions. */
   List<Event> drawRequest(int eventCount) {
     requestCount++;

@@ -1,5 +1,6 @@
 package io.snaproll.acceptance.join;
 
+import static io.snaproll.acceptance.join.Draws.drawDistinct;
 import static io.snaproll.acceptance.join.Draws.drawItem;
 import static java.util.stream.Collectors.joining;
 
@@ -11,93 +12,206 @@ import java.util.List;
 import java.util.Random;
 
 /**
- * Draws a FROM clause of inner joins that multiply no rows: each adds the parent of any input, or a
- * child of the <em>root</em>, the input whose rows are those of the result.
+ * Draws a FROM clause. Each join is of any type, and follows a foreign key or equates columns of
+ * any two sources. A join that could exceed {@link #MAX_PAIR_COUNT} pairs is drawn again.
  */
 final class RandomFrom {
-  record Input(Table table, String alias) {
+  private static final long MAX_PAIR_COUNT = 40_000;
+  private static final int MAX_ATTEMPT_COUNT = 40;
+  private static final List<String> JOIN_KEYWORDS =
+      List.of(
+          "JOIN",
+          "JOIN",
+          "INNER JOIN",
+          "LEFT JOIN",
+          "LEFT JOIN",
+          "LEFT OUTER JOIN",
+          "RIGHT JOIN",
+          "FULL JOIN");
+
+  private record Input(Source source, String alias) {
     @Override
     public String toString() {
-      return table.name() + " " + alias;
+      return source.sql() + " " + alias;
     }
   }
 
   private record Reference(Input child, ForeignKey foreignKey, Input parent) {}
 
   private final Random random;
-  private final List<Table> tables;
+  private final RandomSources sources;
   private final List<Input> inputs = new ArrayList<>();
+  private final List<Value> usingColumns = new ArrayList<>();
+  private final List<Value> scalarSubqueries = new ArrayList<>();
   private final List<String> whereConditions = new ArrayList<>();
   private final StringBuilder joinClause = new StringBuilder();
   private final boolean usesCommas;
-  private Input root;
+  private long maxRowCount;
+  private int subqueryScanCount;
 
-  RandomFrom(Random random, List<Table> tables) {
+  /** The alias of the input each of whose rows occurs at most once, or the empty string. */
+  private String uniqueAlias = "a0";
+
+  RandomFrom(Random random, RandomSources sources, int depth, boolean isOutermost) {
     this.random = random;
-    this.tables = tables;
-    usesCommas = random.nextInt(4) == 0;
-    root = new Input(random.nextInt(3) == 0 ? tables.getLast() : drawItem(random, tables), "a0");
-    inputs.add(root);
-    joinClause.append(root);
-    int inputCount = drawItem(random, List.of(2, 2, 2, 3, 3, 3, 4, 4, 5, 6, 8));
-    while (inputs.size() < inputCount) {
-      addJoin();
+    this.sources = sources;
+    usesCommas = random.nextInt(8) == 0;
+    inputs.add(new Input(sources.drawSource(random.nextBoolean() ? depth : 0), uniqueAlias));
+    joinClause.append(inputs.getFirst());
+    maxRowCount = inputs.getFirst().source().maxRowCount();
+    int inputCount =
+        drawItem(random, isOutermost ? List.of(1, 1, 2, 2, 2, 2, 3, 3, 4, 6) : List.of(1, 1, 2));
+    for (int count = 0; inputs.size() < inputCount && count < MAX_ATTEMPT_COUNT; count++) {
+      if (random.nextInt(3) == 0) {
+        tryForeignKeyJoin();
+      } else {
+        tryEqualityJoin(new Input(sources.drawSource(depth), "a" + inputs.size()));
+      }
+    }
+    if (depth > 0 && random.nextInt(3) == 0) {
+      trySubquery(sources.drawSource(depth - 1));
     }
   }
 
-  List<Input> getInputs() {
-    return inputs;
+  static String formatWhere(List<String> conditions) {
+    return conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions);
   }
 
-  /** Returns the FROM clause, and a WHERE clause that includes {@code filters}. */
-  String formatClauses(List<String> filters) {
+  /** Includes the columns that USING has merged, without a qualifier, and scalar subqueries. */
+  List<Value> listColumns() {
+    List<Value> columns = listQualifiedColumns();
+    usingColumns.stream().filter(column -> countColumns(column.sql()) == 2).forEach(columns::add);
+    columns.addAll(scalarSubqueries);
+    return columns;
+  }
+
+  long getMaxRowCount() {
+    return maxRowCount;
+  }
+
+  int countScans() {
+    return subqueryScanCount + inputs.stream().mapToInt(input -> input.source().scanCount()).sum();
+  }
+
+  String formatItems() {
     List<Input> shuffledInputs = new ArrayList<>(inputs);
     Collections.shuffle(shuffledInputs, random);
-    List<String> conditions = new ArrayList<>(whereConditions);
-    conditions.addAll(filters);
-    Collections.shuffle(conditions, random);
-    return "FROM "
-        + (usesCommas
-            ? shuffledInputs.stream().map(Input::toString).collect(joining(", "))
-            : joinClause)
-        + (conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions));
+    return usesCommas
+        ? shuffledInputs.stream().map(Input::toString).collect(joining(", "))
+        : joinClause.toString();
   }
 
-  private void addJoin() {
+  /** Returns the conditions of WHERE, including those of joins that are written with commas. */
+  List<String> drawFilters() {
+    List<String> conditions = new ArrayList<>(whereConditions);
+    RandomExpressions expressions = new RandomExpressions(random, listColumns());
+    conditions.addAll(drawDistinct(random.nextInt(7) / 3, expressions::drawFilter));
+    Collections.shuffle(conditions, random);
+    return conditions;
+  }
+
+  private List<Value> listQualifiedColumns() {
+    List<Value> columns = new ArrayList<>();
+    inputs.forEach(input -> columns.addAll(input.source().qualifyColumns(input.alias())));
+    return columns;
+  }
+
+  /** PostgreSQL runs a correlated subquery for each outer row. */
+  private void trySubquery(Source source) {
+    if (maxRowCount * source.maxRowCount() > MAX_PAIR_COUNT) {
+      return;
+    }
+    subqueryScanCount = source.scanCount();
+    RandomSubqueries subqueries = new RandomSubqueries(random, source, listQualifiedColumns());
+    if (random.nextBoolean()) {
+      whereConditions.add(subqueries.drawCondition());
+    } else {
+      scalarSubqueries.add(subqueries.drawScalar(random.nextInt(3) > 0));
+    }
+  }
+
+  private void tryForeignKeyJoin() {
     String alias = "a" + inputs.size();
-    Reference reference = drawItem(random, listReferences(alias));
+    List<Reference> references = listReferences(alias);
+    if (references.isEmpty()) {
+      return;
+    }
+    Reference reference = drawItem(random, references);
     boolean addsChild = reference.child().alias().equals(alias);
     Input added = addsChild ? reference.child() : reference.parent();
-    boolean allowsUsing = allowsUsing(reference.foreignKey());
-    root = addsChild ? added : root;
+    uniqueAlias = addsChild ? alias : uniqueAlias;
+    maxRowCount += added.source().maxRowCount();
+    if (!usesCommas && allowsUsing(reference.foreignKey()) && random.nextBoolean()) {
+      List<Column> columns = reference.foreignKey().columns();
+      columns.forEach(column -> usingColumns.add(new Value(column.name(), column.type())));
+      inputs.add(added);
+      joinClause.append(
+          " %s %s USING (%s)"
+              .formatted(
+                  drawItem(random, JOIN_KEYWORDS), added, Table.joinNames(columns.stream())));
+    } else {
+      addJoin(added, drawEqualities(reference));
+    }
+  }
+
+  private void tryEqualityJoin(Input added) {
+    Source source = added.source();
+    boolean isToOne = !source.uniqueColumns().isEmpty() && random.nextBoolean();
+    long pairCount = maxRowCount * (isToOne ? 1 : source.maxRowCount());
+    if (!isToOne && pairCount > MAX_PAIR_COUNT) {
+      return;
+    }
+    List<Value> keys =
+        isToOne
+            ? source.uniqueColumns()
+            : drawDistinct(1 + random.nextInt(6) / 5, () -> drawItem(random, source.columns()));
+    boolean needsEqualDomains = random.nextInt(8) > 0;
+    List<String> equalities = new ArrayList<>();
+    for (Value key : keys) {
+      List<Value> matches =
+          listQualifiedColumns().stream()
+              .filter(key::isJoinableWith)
+              .filter(column -> !needsEqualDomains || column.domain().equals(key.domain()))
+              .toList();
+      if (matches.isEmpty()) {
+        return;
+      }
+      equalities.add(
+          "%s = %s.%s".formatted(drawItem(random, matches).sql(), added.alias(), key.sql()));
+    }
+    uniqueAlias = isToOne ? uniqueAlias : "";
+    maxRowCount = pairCount + source.maxRowCount();
+    addJoin(added, equalities);
+  }
+
+  private void addJoin(Input added, List<String> equalities) {
     inputs.add(added);
-    List<String> conditions = drawEqualities(reference);
-    if (random.nextInt(8) == 0) {
-      conditions.add(new RandomExpressions(random, inputs).drawFilter());
+    List<String> conditions = new ArrayList<>(equalities);
+    if (random.nextInt(4) == 0) {
+      conditions.add(new RandomExpressions(random, listQualifiedColumns()).drawFilter());
     }
     if (usesCommas) {
       whereConditions.addAll(conditions);
-    } else if (allowsUsing && random.nextBoolean()) {
-      String names = Table.joinNames(reference.foreignKey().columns().stream());
-      joinClause.append(" JOIN %s USING (%s)".formatted(added, names));
     } else {
-      joinClause.append(random.nextBoolean() ? " JOIN " : " INNER JOIN ");
-      joinClause.append(added).append(" ON ").append(String.join(" AND ", conditions));
+      joinClause.append(
+          " %s %s ON %s"
+              .formatted(drawItem(random, JOIN_KEYWORDS), added, String.join(" AND ", conditions)));
     }
   }
 
   private List<Reference> listReferences(String newAlias) {
     List<Reference> references = new ArrayList<>();
-    for (Table table : tables) {
-      Input added = new Input(table, newAlias);
+    for (Table table : sources.getTables()) {
+      Input added = new Input(Source.describeTable(table), newAlias);
       for (Input input : inputs) {
-        input.table().foreignKeys().stream()
+        input.source().foreignKeys().stream()
             .filter(foreignKey -> foreignKey.parentName().equals(table.name()))
             .forEach(foreignKey -> references.add(new Reference(input, foreignKey, added)));
+        table.foreignKeys().stream()
+            .filter(_ -> input.alias().equals(uniqueAlias))
+            .filter(foreignKey -> foreignKey.parentName().equals(input.source().sql()))
+            .forEach(foreignKey -> references.add(new Reference(added, foreignKey, input)));
       }
-      table.foreignKeys().stream()
-          .filter(foreignKey -> foreignKey.parentName().equals(root.table().name()))
-          .forEach(foreignKey -> references.add(new Reference(added, foreignKey, root)));
     }
     return references;
   }
@@ -107,18 +221,20 @@ final class RandomFrom {
     for (int i = 0; i < foreignKey.columns().size(); i++) {
       Column column = foreignKey.columns().get(i);
       Column parent = foreignKey.parentKey().columns().get(i);
-      long occurrenceCount =
-          inputs.stream()
-              .flatMap(input -> input.table().columns().stream())
-              .filter(other -> other.name().equals(column.name()))
-              .count();
       if (!column.name().equals(parent.name())
           || column.type() != parent.type()
-          || occurrenceCount != 1) {
+          || countColumns(column.name()) != 1) {
         return false;
       }
     }
     return true;
+  }
+
+  private long countColumns(String name) {
+    return inputs.stream()
+        .flatMap(input -> input.source().columns().stream())
+        .filter(column -> column.sql().equals(name))
+        .count();
   }
 
   private List<String> drawEqualities(Reference reference) {

@@ -3,6 +3,7 @@ package io.snaproll.acceptance.join;
 import static io.snaproll.acceptance.join.Draws.drawItem;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Directories;
 import io.snaproll.acceptance.harness.Launcher;
@@ -14,6 +15,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -47,14 +51,17 @@ class RandomJoinTest {
     // The first draws of adjacent seeds are correlated.
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);
     List<Table> tables = RandomTables.drawTables(random, seed % 3 == 0);
-    List<View> views = new ArrayList<>();
-    for (int count = drawItem(random, List.of(0, 3, 6, 6)); views.size() < count; ) {
-      views.add(RandomViews.drawView(random, tables, "initial_" + views.size()));
+    List<RandomView> views = new ArrayList<>();
+    int viewCount =
+        Integer.getInteger("snaproll.join.views", drawItem(random, List.of(0, 4, 8, 8)));
+    while (views.size() < viewCount) {
+      views.add(new RandomView(random, tables, views, "initial_" + views.size()));
     }
     JoinHistory history = new JoinHistory(tables);
     Cluster cluster =
         drawCluster(random, seed)
-            .setSchema(JoinClient.writeSchemaFile(tables, views))
+            .setSchema(
+                JoinClient.writeSchemaFile(tables, Lists.transform(views, RandomView::getView)))
             .startCluster();
     Launcher.Result verification;
     try (cluster) {
@@ -101,31 +108,30 @@ class RandomJoinTest {
       Random random,
       JoinClient client,
       List<Table> tables,
-      List<View> initialViews,
+      List<RandomView> initialViews,
       Runnable fault) {
     RandomEvents events = new RandomEvents(random, tables, 0);
-    List<View> readyViews = new ArrayList<>(initialViews);
-    List<View> pendingViews = new ArrayList<>();
+    List<RandomView> readyViews = new ArrayList<>(initialViews);
+    List<RandomView> pendingViews = new ArrayList<>();
     // Children arrive before their parents.
     for (Table table : tables.reversed()) {
-      readViews(client, readyViews, client.commitEvents(events.drawAllRows(table)));
+      readViews(random, client, readyViews, client.commitEvents(events.drawAllRows(table)));
     }
     for (int index = 0; index < REQUEST_COUNT; index++) {
       if (index % 10 == 2) {
-        View view = RandomViews.drawView(random, tables, "added_" + index);
-        String drop =
-            readyViews.size() > 1 && random.nextBoolean()
-                ? "DROP MATERIALIZED VIEW %s;".formatted(readyViews.removeFirst().name())
-                : "";
-        client.applyDdl(drop + view.formatDdl());
-        pendingViews.add(view);
+        changeViews(random, client, tables, readyViews, pendingViews, "added_" + index);
       }
       if (index == REQUEST_COUNT - 5) {
-        pendingViews.forEach(client::waitUntilReadable);
+        pendingViews.forEach(view -> client.waitUntilReadable(view.getView()));
       }
-      while (!pendingViews.isEmpty() && client.isReadable(pendingViews.getFirst())) {
+      while (!pendingViews.isEmpty() && client.isReadable(pendingViews.getFirst().getView())) {
         readyViews.add(pendingViews.removeFirst());
-        client.readLatest(readyViews.getLast().selectAllGroups());
+        client.readLatest(readyViews.getLast().getView().selectAllGroups());
+      }
+      if (index == 20) {
+        Table table = drawItem(random, tables);
+        readViews(random, client, readyViews, client.commitEvents(events.drawAllDeletes(table)));
+        readViews(random, client, readyViews, client.commitEvents(events.drawAllRows(table)));
       }
       // Several commits are in the pipeline at once.
       List<Long> snapshotIds = new ArrayList<>();
@@ -136,8 +142,36 @@ class RandomJoinTest {
       if (index == 12 || index == 27) {
         fault.run();
       }
-      snapshotIds.forEach(snapshotId -> readViews(client, readyViews, snapshotId));
+      snapshotIds.forEach(snapshotId -> readViews(random, client, readyViews, snapshotId));
     }
+  }
+
+  /** Adds views, which may read any other, and perhaps drops one that none reads. */
+  private static void changeViews(
+      Random random,
+      JoinClient client,
+      List<Table> tables,
+      List<RandomView> readyViews,
+      List<RandomView> pendingViews,
+      String namePrefix) {
+    List<RandomView> views = new ArrayList<>(readyViews);
+    views.addAll(pendingViews);
+    StringBuilder ddl = new StringBuilder();
+    if (views.size() > 1) {
+      RandomView dropped = drawItem(random, views);
+      if (views.stream().noneMatch(view -> view.readsView(dropped))) {
+        readyViews.remove(dropped);
+        pendingViews.remove(dropped);
+        views.remove(dropped);
+        ddl.append("DROP MATERIALIZED VIEW %s;".formatted(dropped.getView().name()));
+      }
+    }
+    for (int count = random.nextInt(1, 3); count > 0; count--) {
+      views.add(new RandomView(random, tables, views, namePrefix + "_" + count));
+      pendingViews.add(views.getLast());
+      ddl.append(views.getLast().getView().formatDdl());
+    }
+    client.applyDdl(ddl.toString());
   }
 
   private static void injectFault(Random random, Cluster cluster) {
@@ -155,12 +189,28 @@ class RandomJoinTest {
     node.startProcess();
   }
 
-  private static void readViews(JoinClient client, List<View> views, long snapshotId) {
-    for (View view : views) {
-      client.readSnapshot(view.selectAllGroups(), snapshotId);
-      if (snapshotId % 5 == 0) {
-        client.readSnapshot(view.selectTotals(view.dimensionNames().subList(0, 1)), snapshotId);
+  /** The views that are ready depend on timing, so their queries take one draw in all. */
+  private static void readViews(
+      Random random, JoinClient client, List<RandomView> views, long snapshotId) {
+    Random seeds = new Random(random.nextLong());
+    List<CompletableFuture<Void>> reads = new ArrayList<>();
+    try (ExecutorService executor = Executors.newFixedThreadPool(4)) {
+      for (RandomView view : views) {
+        Random queryRandom = new Random(seeds.nextLong());
+        reads.add(
+            CompletableFuture.runAsync(
+                () -> readView(queryRandom, client, view, snapshotId), executor));
       }
+    }
+    reads.forEach(CompletableFuture::join);
+  }
+
+  private static void readView(Random random, JoinClient client, RandomView view, long snapshotId) {
+    client.readSnapshot(view.getView().selectAllGroups(), snapshotId);
+    switch (random.nextInt(8)) {
+      case 0, 1, 2 -> client.readSnapshot(view.drawQuery(random), snapshotId);
+      case 3 -> client.readSql(view.getView(), view.drawSql(random), snapshotId);
+      default -> {}
     }
   }
 }

@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableList;
 import io.snaproll.acceptance.join.Table.Column;
 import io.snaproll.acceptance.join.Table.ForeignKey;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -16,7 +17,8 @@ final class RandomTables {
   private static final int LARGE_TABLE_ROW_COUNT = 30_000;
 
   private final Random random;
-  private final List<ColumnType> types = new ArrayList<>(List.of(ColumnType.values()));
+  private final List<ColumnType> types =
+      new ArrayList<>(EnumSet.range(ColumnType.BOOLEAN, ColumnType.CHAR));
   private final List<Table> tables = new ArrayList<>();
 
   private RandomTables(Random random) {

@@ -73,7 +73,7 @@ final class ReferenceDatabase implements AutoCloseable {
   /** Returns {@link RowTexts}. */
   List<String> queryRows(String sql) throws SQLException {
     try (Statement statement = connection.createStatement();
-        ResultSet result = statement.executeQuery(sql)) {
+        ResultSet result = statement.executeQuery(View.toReferenceSql(sql))) {
       return RowTexts.formatRows(result);
     } catch (SQLException e) {
       throw new SQLException(sql, e);

@@ -71,7 +71,7 @@ final class Shop {
         List.of("refund_count", "refund_cents"));
   }
 
-  private static Table createTable(
+  static Table createTable(
       String name, Table.Key key, List<ForeignKey> foreignKeys, Column... otherColumns) {
     ImmutableList.Builder<Column> columns = ImmutableList.<Column>builder().addAll(key.columns());
     foreignKeys.forEach(foreignKey -> columns.addAll(foreignKey.columns()));
@@ -79,18 +79,18 @@ final class Shop {
   }
 
   /** The column's own value, which dangling references use, is not among the keys. */
-  private static Table.Key createKey(
+  static Table.Key createKey(
       String name, ColumnType type, int keyCount, LongFunction<Object> valuesByIndex) {
     return new Table.Key(
         List.of(createColumn(name, type, valuesByIndex.apply(keyCount))),
         LongStream.range(0, keyCount).mapToObj(i -> List.of(valuesByIndex.apply(i))).toList());
   }
 
-  private static ForeignKey createForeignKey(Table parent) {
+  static ForeignKey createForeignKey(Table parent) {
     return new ForeignKey(parent.key().columns(), parent.name(), parent.key());
   }
 
-  private static Column createColumn(String name, ColumnType type, Object... values) {
+  static Column createColumn(String name, ColumnType type, Object... values) {
     return new Column(name, type, false, List.of(values));
   }
 }

@@ -10,7 +10,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Two writers of all tables of the {@link Shop} and a reader of each query, in the background. */
+/** Two writers of all tables and a reader of each query, in the background. */
 final class ShopLoad implements AutoCloseable {
   private static final int WRITER_COUNT = 2;
   private static final List<Query> QUERIES =
@@ -24,16 +24,20 @@ final class ShopLoad implements AutoCloseable {
   private final List<Task> tasks = new ArrayList<>();
   private volatile boolean isStopped;
 
-  /** Writes every row once before it returns. */
   ShopLoad(JoinClient client) {
+    this(client, Shop.TABLES, QUERIES);
+  }
+
+  /** Writes every row once before it returns. */
+  ShopLoad(JoinClient client, List<Table> tables, List<Query> queries) {
     for (int index = 0; index < WRITER_COUNT; index++) {
-      RandomEvents events = new RandomEvents(new Random(index), Shop.TABLES, index);
+      RandomEvents events = new RandomEvents(new Random(index), tables, index);
       if (index == 0) {
-        Shop.TABLES.forEach(table -> client.commitEvents(events.drawAllRows(table)));
+        tables.forEach(table -> client.commitEvents(events.drawAllRows(table)));
       }
       startTask(() -> client.commitEvents(events.drawRequest(60)), 30);
     }
-    QUERIES.forEach(query -> startTask(() -> client.readLatest(query), 100));
+    queries.forEach(query -> startTask(() -> client.readLatest(query), 100));
   }
 
   /** Waits until each writer and reader has had ten more successes. */
