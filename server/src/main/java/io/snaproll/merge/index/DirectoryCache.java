@@ -1,7 +1,6 @@
 package io.snaproll.merge.index;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Collections;
 import java.util.Comparator;
@@ -9,12 +8,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ForkJoinPool;
 
 /**
  * Holds the directories of a node's runs outside the heap and the page cache, where no compaction
  * or upload can evict them. A new key probes every run once, whatever its size, so the smallest
  * directories save the most reads for a byte and have priority. Thread-safe.
+ *
+ * <p>A run reads its directory only under its lock, so the memory needs no arena. Closing a shared
+ * one is a handshake with every thread, which deoptimizes those that access any segment.
  */
 final class DirectoryCache {
   /** A directory evicts only one that is this many times as large, so that none alternate. */
@@ -22,7 +23,7 @@ final class DirectoryCache {
 
   private final long maxSizeBytes;
   private final Set<Run> admittedRuns = new HashSet<>();
-  private final Map<Run, Arena> arenasByLoadedRun = new HashMap<>();
+  private final Map<Run, MemorySegment> directoriesByRun = new HashMap<>();
   private long sizeBytes;
 
   DirectoryCache(long maxSizeBytes) {
@@ -30,25 +31,23 @@ final class DirectoryCache {
   }
 
   /** Reads the directory of {@code run}, unless it is cached or does not fit. */
-  @SuppressWarnings("MustBeClosedChecker") // An eviction closes the arena.
   void load(Run run) throws IOException {
     if (!admit(run)) {
       return;
     }
-    Arena arena = Arena.ofShared();
+    MemorySegment directory = CLibrary.allocate(run.getDirectoryBytes(), Slots.SLOT_BYTES);
     try {
-      MemorySegment directory = arena.allocate(run.getDirectoryBytes(), Slots.SLOT_BYTES);
       for (long offset = 0; offset < directory.byteSize(); ) {
         MemorySegment slots = run.readSlots((int) (offset / Slots.SLOT_BYTES));
         directory.asSlice(offset).copyFrom(slots);
         offset += slots.byteSize();
       }
-      publish(run, arena, directory);
     } catch (IOException e) {
-      closeLater(arena);
+      CLibrary.free(directory);
       evict(run);
       throw e;
     }
+    publish(run, directory);
   }
 
   /** Frees the directory of {@code run}, if it is cached. Lookups then read it from the file. */
@@ -56,10 +55,10 @@ final class DirectoryCache {
     if (admittedRuns.remove(run)) {
       sizeBytes -= run.getDirectoryBytes();
     }
-    Arena arena = arenasByLoadedRun.remove(run);
-    if (arena != null) {
+    MemorySegment directory = directoriesByRun.remove(run);
+    if (directory != null) {
       run.setDirectory(null);
-      closeLater(arena);
+      CLibrary.free(directory);
     }
   }
 
@@ -79,16 +78,11 @@ final class DirectoryCache {
   }
 
   /** The run may have been evicted, and even loaded again, while its directory was read. */
-  private synchronized void publish(Run run, Arena arena, MemorySegment directory) {
-    if (admittedRuns.contains(run) && arenasByLoadedRun.putIfAbsent(run, arena) == null) {
+  private synchronized void publish(Run run, MemorySegment directory) {
+    if (admittedRuns.contains(run) && directoriesByRun.putIfAbsent(run, directory) == null) {
       run.setDirectory(directory);
     } else {
-      closeLater(arena);
+      CLibrary.free(directory);
     }
-  }
-
-  /** Closing waits for a handshake with every thread, which takes seconds on a starved machine. */
-  private static void closeLater(Arena arena) {
-    ForkJoinPool.commonPool().execute(arena::close);
   }
 }

@@ -1,5 +1,8 @@
 package io.snaproll.merge.index;
 
+import static io.snaproll.merge.index.CLibrary.createCallFailure;
+import static io.snaproll.merge.index.CLibrary.link;
+import static io.snaproll.merge.index.CLibrary.linkIfPresent;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -8,7 +11,6 @@ import io.snaproll.common.CorruptDataException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
@@ -150,20 +152,5 @@ final class RunFile implements AutoCloseable {
       BUFFER.set(buffer);
     }
     return buffer;
-  }
-
-  private static MethodHandle link(String name, FunctionDescriptor descriptor) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
-  }
-
-  private static @Nullable MethodHandle linkIfPresent(String name, FunctionDescriptor descriptor) {
-    return Linker.nativeLinker().defaultLookup().find(name).isPresent()
-        ? link(name, descriptor)
-        : null;
-  }
-
-  private static IllegalStateException createCallFailure(Throwable cause) {
-    return new IllegalStateException("cannot call the C library", cause);
   }
 }
