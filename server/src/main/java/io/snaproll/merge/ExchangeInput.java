@@ -22,7 +22,10 @@ final class ExchangeInput implements PipelineInput {
   private static final Logger LOG = LoggerFactory.getLogger(ExchangeInput.class);
   private static final int MAX_STEP_SNAPSHOT_COUNT = 256;
   private static final long MAX_STEP_BYTES = 2L << 20;
-  private static final int TYPICAL_ROW_BYTES = 24;
+
+  /** A row change has about 24 bytes, and takes four times as long as an event of a key bucket. */
+  private static final int BYTES_PER_EVENT_OF_EQUAL_COST = 6;
+
   private static final long GAP_CHECK_INTERVAL_MILLIS = 1_000;
 
   private final MergeContext context;
@@ -75,7 +78,7 @@ final class ExchangeInput implements PipelineInput {
         }
       }
     }
-    return new Step(sizeBytes / TYPICAL_ROW_BYTES, () -> {});
+    return new Step(sizeBytes / BYTES_PER_EVENT_OF_EQUAL_COST, () -> {});
   }
 
   /** The subscription reads ahead by itself. */

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /** What the replicas of a {@link MergePipeline} read together. The coordinator thread owns it. */
 sealed interface PipelineInput permits EventInput, ExchangeInput {
   /**
-   * {@code rowCount} estimates the work. {@code prefetch} runs on each worker before its merges.
+   * {@code rowCount} estimates the work, in events of a key bucket. {@code prefetch} runs on each
+   * worker before its merges.
    */
   record Step(long rowCount, Runnable prefetch) {}
 
