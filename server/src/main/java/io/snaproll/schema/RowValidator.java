@@ -1,13 +1,21 @@
 package io.snaproll.schema;
 
 import com.google.common.primitives.Ints;
+import java.util.Collections;
+import java.util.Comparator;
 
 /**
  * Applies a table's constraints to rows whose values already have the right types. No view
  * overflows on a row that passes, so no committed row can stop the pipeline. One thread owns it.
  */
 public final class RowValidator {
-  private record Scan(View view, Projection projection, Contribution contribution) {}
+  /** {@code view} is that of the flow's views which allows the least text. */
+  private record Scan(View view, Projection projection, Contribution contribution) {
+    static Scan create(SharedFlow flow) {
+      View view = Collections.max(flow.views(), Comparator.comparingInt(View::countTextShares));
+      return new Scan(view, flow.projection(), new Contribution(flow.projection()));
+    }
+  }
 
   private final Table table;
   private final Check[] checks;
@@ -21,11 +29,8 @@ public final class RowValidator {
     checks = table.constraints().checks().toArray(Check[]::new);
     paddedColumnIndexes = Ints.toArray(table.constraints().paddedColumnIndexes());
     scans =
-        schema.viewsOf(table).stream()
-            .flatMap(
-                view ->
-                    view.listScans(table.id()).stream()
-                        .map(scan -> new Scan(view, scan, new Contribution(scan))))
+        SharedFlow.listDistinct(schema.viewsOf(table), view -> view.listScans(table.id())).stream()
+            .map(Scan::create)
             .toArray(Scan[]::new);
     keptByDelete = new boolean[table.columns().size()];
     table.keyColumnIndexes().forEach(columnIndex -> keptByDelete[columnIndex] = true);

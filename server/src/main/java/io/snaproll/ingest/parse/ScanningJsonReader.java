@@ -27,12 +27,20 @@ final class ScanningJsonReader {
   private static final int SPARE_BYTES = 1 + JsonLineScanner.PADDING_BYTES;
   private static final byte[] TABLE_FIELD = JsonLinesReader.TABLE_FIELD.getBytes(UTF_8);
 
+  private static final int RECENT_TABLE_COUNT = 16;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record NamedBuilder(byte[] name, RowBuilder builder) {}
+
   private final InputStream body;
   private final RequestRows rows;
   private final @Nullable Table table;
   private final JsonLineScanner scanner;
-  private @Nullable RowBuilder builder;
-  private byte[] tableName = new byte[0];
+  private final @Nullable RowBuilder builder;
+
+  /** By the length of the name, because the rows of several tables may alternate. */
+  private final @Nullable NamedBuilder[] recentBuilders = new NamedBuilder[RECENT_TABLE_COUNT];
+
   private byte[] buffer = new byte[0];
   private int offset;
   private int size;
@@ -145,11 +153,14 @@ final class ScanningJsonReader {
   }
 
   private RowBuilder selectBuilder(Field tableField) {
-    if (builder == null || !matches(tableField.valueStart, tableField.valueEnd, tableName)) {
-      tableName = Arrays.copyOfRange(buffer, tableField.valueStart, tableField.valueEnd);
-      builder = rows.getBuilder(new String(tableName, UTF_8));
+    int slot = (tableField.valueEnd - tableField.valueStart) % recentBuilders.length;
+    NamedBuilder recent = recentBuilders[slot];
+    if (recent == null || !matches(tableField.valueStart, tableField.valueEnd, recent.name())) {
+      byte[] name = Arrays.copyOfRange(buffer, tableField.valueStart, tableField.valueEnd);
+      recent = new NamedBuilder(name, rows.getBuilder(new String(name, UTF_8)));
+      recentBuilders[slot] = recent;
     }
-    return builder;
+    return recent.builder();
   }
 
   private boolean matches(int start, int end, byte[] expected) {
