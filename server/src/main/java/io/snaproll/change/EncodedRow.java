@@ -1,6 +1,9 @@
 package io.snaproll.change;
 
 import io.snaproll.common.ByteReader;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -14,6 +17,9 @@ import java.util.Arrays;
  * </ol>
  */
 public final class EncodedRow {
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   public final byte[] array;
   public final int offset;
   public final int valuesOffset;
@@ -38,6 +44,25 @@ public final class EncodedRow {
     }
     int length = readLength(array, valuesEnd);
     return valuesEnd + countLengthBytes(length) + length;
+  }
+
+  /**
+   * Returns the first 8 bytes of the values of the row at {@code offset}, padded with zeros. Where
+   * two differ as unsigned numbers, the rows have that order.
+   */
+  public static long readPrefix(byte[] array, int offset) {
+    int header = readLength(array, offset);
+    int start = offset + countLengthBytes(header);
+    int length = Math.min(Long.BYTES, header >>> 1);
+    long word = 0;
+    if (start + Long.BYTES <= array.length) {
+      word = (long) WORD.get(array, start);
+    } else {
+      for (int i = 0; i < length; i++) {
+        word |= (array[start + i] & 0xFFL) << (Byte.SIZE * (Long.BYTES - 1 - i));
+      }
+    }
+    return length == Long.BYTES ? word : word & ~(-1L >>> (Byte.SIZE * length));
   }
 
   private static int readLength(byte[] array, int offset) {
@@ -80,22 +105,8 @@ public final class EncodedRow {
   }
 
   public int compareValues(EncodedRow other) {
-    return compareValues(other.array, other.offset);
-  }
-
-  /** Compares this row's values with those of the row at {@code otherOffset}. */
-  public int compareValues(byte[] otherArray, int otherOffset) {
-    int header = readLength(otherArray, otherOffset);
-    int otherValuesOffset = otherOffset + countLengthBytes(header);
-    int length = Math.min(countValueBytes(), header >>> 1);
-    // Most rows differ within a few bytes, where a loop is faster than a vectorized comparison.
-    for (int i = 0; i < length; i++) {
-      int order = (array[valuesOffset + i] & 0xFF) - (otherArray[otherValuesOffset + i] & 0xFF);
-      if (order != 0) {
-        return order;
-      }
-    }
-    return countValueBytes() - (header >>> 1);
+    return Arrays.compareUnsigned(
+        array, valuesOffset, valuesEnd, other.array, other.valuesOffset, other.valuesEnd);
   }
 
   /** Returns this row in an array of its own, which retains no page. */

@@ -31,6 +31,7 @@ final class ArrangementUpdater {
   private final List<JoinSide> joinSides = new ArrayList<>();
   private final List<ArrangementUpdater> partners = new ArrayList<>();
   private @Nullable ChangeBatch batch;
+  private int lastChangeCount;
   private List<KeyChanges> slice = List.of();
 
   /** Counts the unary operators, and then the joins, that have finished {@link #slice}. */
@@ -61,7 +62,7 @@ final class ArrangementUpdater {
   /** Returns the batch that {@link #resume} will apply, whose bytes are in {@code arrays}. */
   ChangeBatch getBatch(List<byte[]> arrays) {
     if (batch == null) {
-      batch = new ChangeBatch(arrays);
+      batch = new ChangeBatch(arrays, lastChangeCount + lastChangeCount / 4);
     }
     return batch;
   }
@@ -73,6 +74,7 @@ final class ArrangementUpdater {
         return false;
       }
       if (batch.isExhausted()) {
+        lastChangeCount = batch.countChanges();
         batch = null;
       } else if (output.shouldYield()) {
         return false;
@@ -191,8 +193,8 @@ final class ArrangementUpdater {
     if (!joinSides.isEmpty()) {
       key.deltas.add(delta);
     }
-    for (UnaryOperator operator : unaryOperators) {
-      operator.applyDelta(key.tree, delta, predecessor, successor);
+    for (int i = 0; i < unaryOperators.size(); i++) {
+      unaryOperators.get(i).applyDelta(key.tree, delta, predecessor, successor);
     }
   }
 }

@@ -36,15 +36,16 @@ final class ChangeBatch {
   private static final int ENTRY_LENGTH = 6;
 
   private final List<byte[]> arrays;
-  private int[] entries = new int[16 * ENTRY_LENGTH];
+  private int[] entries;
   private int entriesEnd;
   private boolean isLinked;
   private int currentKey = -ENTRY_LENGTH;
   private int nextRow = NONE;
 
   /** {@code arrays} has the bytes of the changes. */
-  ChangeBatch(List<byte[]> arrays) {
+  ChangeBatch(List<byte[]> arrays, int expectedCount) {
     this.arrays = arrays;
+    entries = new int[expectedCount * ENTRY_LENGTH];
   }
 
   /** The root key starts at {@code keyOffset}, and the row follows it. */
@@ -59,6 +60,10 @@ final class ChangeBatch {
     entriesEnd += ENTRY_LENGTH;
   }
 
+  int countChanges() {
+    return entriesEnd / ENTRY_LENGTH;
+  }
+
   boolean isExhausted() {
     return currentKey >= entriesEnd;
   }
@@ -69,7 +74,7 @@ final class ChangeBatch {
       linkEntries();
       isLinked = true;
     }
-    List<KeyChanges> slice = new ArrayList<>();
+    List<KeyChanges> slice = new ArrayList<>(Math.min(MAX_SLICE_ROW_COUNT, countChanges()));
     KeyChanges key = null;
     for (int count = 0, bytes = 0; count < MAX_SLICE_ROW_COUNT && bytes < MAX_SLICE_BYTES; ) {
       if (nextRow == NONE) {
@@ -145,7 +150,7 @@ final class ChangeBatch {
     int offset = entries[entry + KEY_OFFSET];
     long hash = HASHER.hashBytesToLong(array, offset, entries[entry + ROW_OFFSET] - offset);
     if (includesValues) {
-      EncodedRow row = getRow(entry);
+      EncodedRow row = new EncodedRow(array, entries[entry + ROW_OFFSET]);
       hash = 31 * hash + HASHER.hashBytesToLong(array, row.valuesOffset, row.countValueBytes());
     }
     long tag = hash << Integer.SIZE;

@@ -1,7 +1,6 @@
 package io.snaproll.dataflow;
 
 import io.snaproll.change.EncodedRow;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,10 +11,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class Page {
   static final byte[] EMPTY_VALUE = {};
+  static final int FIRST_ROW_OFFSET = 1;
 
-  private static final int HEADER_BYTES = 1;
   private static final int OVERHEAD_BYTES = 160;
-  private static final int TYPICAL_ROW_BYTES = 6;
+
+  /** Of a value with short rows and its {@link Directory}. */
+  private static final int HEAP_BYTES_PER_VALUE_BYTE = 4;
+
+  /**
+   * Speeds up a page above the leaves, which is searched far more often than it changes.
+   *
+   * @param offsets the start of each row, and then the end of the last
+   * @param children the cached page before each row, and then the one after the last
+   */
+  private record Directory(int[] offsets, long[] prefixes, @Nullable Page[] children) {}
 
   final byte[] key;
 
@@ -25,11 +34,16 @@ final class Page {
   int cachedBytes;
   private int level;
   private byte[] value;
+  private @Nullable Directory directory;
 
-  /** The start of each row, and then the end of the last; null until it is needed. */
-  private int @Nullable [] offsets;
+  /** The directory that last got this page as a child, at {@link #indexInParent}. */
+  private @Nullable Directory parent;
 
-  private int rowCount;
+  private int indexInParent;
+
+  // Of the last search: the number of rows before the row, and the start of the last of those or 0.
+  private int searchIndex;
+  private int previousOffset;
 
   Page(byte[] key, int level, byte[] value) {
     this.key = key;
@@ -53,87 +67,101 @@ final class Page {
     return value.length == 0;
   }
 
-  int countRows() {
-    var _ = getOffsets();
-    return rowCount;
+  /** Returns the offset after the last row. */
+  int getEndOffset() {
+    return Math.max(FIRST_ROW_OFFSET, value.length);
   }
 
   int estimateHeapBytes() {
-    return OVERHEAD_BYTES + key.length + 2 * value.length;
+    return OVERHEAD_BYTES
+        + key.length
+        + (level == 0 ? 1 : HEAP_BYTES_PER_VALUE_BYTE) * value.length;
   }
 
-  EncodedRow getRow(int index) {
-    return new EncodedRow(value, getOffsets()[index]);
+  /** Returns null at the end. */
+  @Nullable EncodedRow findRow(int offset) {
+    return offset < value.length ? new EncodedRow(value, offset) : null;
   }
 
-  /** Returns the index of the row with the values of {@code row}, or else ~insertionIndex. */
+  /** Returns the offset of the row with the values of {@code row}, or else ~insertionOffset. */
   int searchRow(EncodedRow row) {
-    int[] rowOffsets = getOffsets();
-    int low = 0;
-    for (int high = rowCount; low < high; ) {
-      int middle = (low + high) >>> 1;
-      int order = -row.compareValues(value, rowOffsets[middle]);
-      if (order == 0) {
-        return middle;
-      }
-      if (order < 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+    long prefix = EncodedRow.readPrefix(row.array, row.offset);
+    if (level > 0) {
+      return searchDirectory(row, prefix);
     }
-    return ~low;
+    int previous = 0;
+    int offset = FIRST_ROW_OFFSET;
+    int order = 1;
+    while (offset < value.length
+        && (order = compareRows(row, prefix, offset, EncodedRow.readPrefix(value, offset))) > 0) {
+      previous = offset;
+      offset = EncodedRow.findEnd(value, offset);
+    }
+    previousOffset = previous;
+    return order == 0 ? offset : ~offset;
   }
 
-  /** Replaces the rows from {@code startIndex} to before {@code endIndex} with at most one. */
-  void replaceRows(int startIndex, int endIndex, @Nullable EncodedRow row) {
-    int[] rowOffsets = getOffsets();
-    int start = rowOffsets[startIndex];
-    int end = rowOffsets[endIndex];
-    int newRowCount = rowCount - (endIndex - startIndex) + (row == null ? 0 : 1);
-    if (newRowCount == 0) {
+  /** Returns the row before the one of the last search, if any. */
+  @Nullable EncodedRow findPreviousRow() {
+    return previousOffset == 0 ? null : new EncodedRow(value, previousOffset);
+  }
+
+  /** Returns the page that the last search leads to, if {@link #linkChild} got it. */
+  @Nullable Page findLinkedChild() {
+    return getDirectory().children()[searchIndex];
+  }
+
+  /** {@code child} is the cached page that the last search leads to. */
+  void linkChild(Page child) {
+    child.unlinkFromParent();
+    child.parent = getDirectory();
+    child.indexInParent = searchIndex;
+    child.parent.children()[searchIndex] = child;
+  }
+
+  void unlinkFromParent() {
+    if (parent != null) {
+      parent.children()[indexInParent] = null;
+      parent = null;
+    }
+  }
+
+  /** Replaces the rows from offset {@code start} to before {@code end} with at most one. */
+  void replaceRows(int start, int end, @Nullable EncodedRow row) {
+    int newEnd = start + (row == null ? 0 : row.countBytes());
+    int tailBytes = getEndOffset() - end;
+    if (newEnd + tailBytes == FIRST_ROW_OFFSET) {
       setContent(level, EMPTY_VALUE);
       return;
     }
-    int newEnd = start + (row == null ? 0 : row.countBytes());
-    int tailBytes = rowOffsets[rowCount] - end;
     byte[] newValue = Arrays.copyOf(value, newEnd + tailBytes);
     newValue[0] = (byte) level;
-    if (tailBytes > 0) {
+    if (tailBytes > 0 && newEnd != end) {
       System.arraycopy(value, end, newValue, newEnd, tailBytes);
     }
     if (row != null) {
       System.arraycopy(row.array, row.offset, newValue, start, row.countBytes());
     }
-    int tailIndex = newRowCount - (rowCount - endIndex);
-    rowOffsets = IntArrays.grow(rowOffsets, newRowCount + 1);
-    System.arraycopy(rowOffsets, endIndex, rowOffsets, tailIndex, rowCount - endIndex + 1);
-    for (int i = tailIndex; i <= newRowCount; i++) {
-      rowOffsets[i] += newEnd - end;
-    }
-    value = newValue;
-    offsets = rowOffsets;
-    rowCount = newRowCount;
+    setContent(level, newValue);
   }
 
-  /** Removes the rows from {@code index} on, and returns the value of a page that has them. */
-  byte[] removeTail(int index) {
-    if (index == countRows()) {
+  /** Removes the rows from {@code offset} on, and returns the value of a page that has them. */
+  byte[] removeTail(int offset) {
+    if (offset == getEndOffset()) {
       return EMPTY_VALUE;
     }
-    byte[] tail = Arrays.copyOfRange(value, getOffsets()[index] - HEADER_BYTES, value.length);
+    byte[] tail = Arrays.copyOfRange(value, offset - FIRST_ROW_OFFSET, value.length);
     tail[0] = (byte) level;
-    replaceRows(index, rowCount, null);
+    replaceRows(offset, value.length, null);
     return tail;
   }
 
   /** Appends the rows of a page of this level, which is not empty. */
   void appendRows(Page following) {
-    int end = Math.max(HEADER_BYTES, value.length);
-    int length = following.value.length - HEADER_BYTES;
-    byte[] newValue = Arrays.copyOf(value, end + length);
+    int length = following.value.length - FIRST_ROW_OFFSET;
+    byte[] newValue = Arrays.copyOf(value, getEndOffset() + length);
     newValue[0] = (byte) level;
-    System.arraycopy(following.value, HEADER_BYTES, newValue, end, length);
+    System.arraycopy(following.value, FIRST_ROW_OFFSET, newValue, getEndOffset(), length);
     setContent(level, newValue);
   }
 
@@ -141,27 +169,50 @@ final class Page {
   void setContent(int newLevel, byte[] newValue) {
     level = newLevel;
     value = newValue;
-    offsets = null;
+    directory = null;
   }
 
-  private int[] getOffsets() {
-    return offsets != null ? offsets : findOffsets();
+  private int compareRows(EncodedRow row, long prefix, int offset, long storedPrefix) {
+    return prefix != storedPrefix
+        ? Long.compareUnsigned(prefix, storedPrefix)
+        : row.compareValues(new EncodedRow(value, offset));
   }
 
-  private int[] findOffsets() {
-    int[] found = new int[2 + Math.min(value.length / TYPICAL_ROW_BYTES, 256)];
-    int count = 0;
-    int offset = HEADER_BYTES;
-    while (offset < value.length) {
-      found[count++] = offset;
-      if (count == found.length) {
-        found = Arrays.copyOf(found, 2 * count);
-      }
+  private int searchDirectory(EncodedRow row, long prefix) {
+    int[] offsets = getDirectory().offsets();
+    long[] prefixes = getDirectory().prefixes();
+    int low = 0;
+    int order = 1;
+    for (int high = prefixes.length; low < high && order != 0; ) {
+      int middle = (low + high) >>> 1;
+      order = compareRows(row, prefix, offsets[middle], prefixes[middle]);
+      low = order > 0 ? middle + 1 : order == 0 ? middle : low;
+      high = order < 0 ? middle : high;
+    }
+    searchIndex = low;
+    previousOffset = low == 0 ? 0 : offsets[low - 1];
+    return order == 0 ? offsets[low] : ~offsets[low];
+  }
+
+  private Directory getDirectory() {
+    if (directory == null) {
+      directory = createDirectory();
+    }
+    return directory;
+  }
+
+  private Directory createDirectory() {
+    int rowCount = 0;
+    for (int offset = FIRST_ROW_OFFSET; offset < value.length; rowCount++) {
       offset = EncodedRow.findEnd(value, offset);
     }
-    found[count] = offset;
-    rowCount = count;
-    offsets = found;
-    return found;
+    int[] offsets = new int[rowCount + 1];
+    long[] prefixes = new long[rowCount];
+    offsets[0] = FIRST_ROW_OFFSET;
+    for (int i = 0; i < rowCount; i++) {
+      prefixes[i] = EncodedRow.readPrefix(value, offsets[i]);
+      offsets[i + 1] = EncodedRow.findEnd(value, offsets[i]);
+    }
+    return new Directory(offsets, prefixes, new Page[rowCount + 1]);
   }
 }

@@ -106,12 +106,17 @@ final class PageCache {
     dirtyPages.clear();
     for (Page leaf : leaves) {
       pagesByKey.remove(leaf.key);
-      sizeBytes -= leaf.cachedBytes;
+      evictPage(leaf);
     }
     leaves.clear();
     while (sizeBytes > maxBytes) {
-      sizeBytes -= pagesByKey.removeFirst().cachedBytes;
+      evictPage(pagesByKey.removeFirst());
     }
     flushedSizeBytes = sizeBytes;
+  }
+
+  private void evictPage(Page page) {
+    sizeBytes -= page.cachedBytes;
+    page.unlinkFromParent();
   }
 }

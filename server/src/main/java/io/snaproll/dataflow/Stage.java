@@ -154,7 +154,7 @@ public final class Stage {
       int rowOffset = reader.readUnsignedInt() + reader.position();
       int keyOffset = reader.position();
       ArrangementUpdater updater = updatersById.get(reader.readUnsignedInt());
-      reader.seek(new EncodedRow(record, rowOffset).end);
+      reader.seek(EncodedRow.findEnd(record, rowOffset));
       if (updater != null) {
         updater.getBatch(arrays).addChange(arrays.size(), keyOffset, rowOffset);
         batchBytes += CHANGE_OVERHEAD_BYTES;

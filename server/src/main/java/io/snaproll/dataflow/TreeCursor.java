@@ -13,33 +13,47 @@ import org.jspecify.annotations.Nullable;
 final class TreeCursor {
   private static final int MAX_READ_AHEAD_COUNT = 64;
   private static final int MAX_READ_AHEAD_KEY_BYTES = 16 << 10;
+  private static final byte[][] NO_VALUES = {};
+  private static final int[] NO_OFFSETS = {};
 
   private final RowTree tree;
 
-  /** By level, like {@link #nextIndexes}. */
-  private final Page[] path;
+  /** The values of the pages of levels 1 and above, like {@link #upperOffsets}. */
+  private final byte[][] upperValues;
 
-  private final int[] nextIndexes;
-  private List<byte[]> leafKeys = List.of();
-  private byte[] @Nullable [] leafValues = {};
+  private final int[] upperOffsets;
+  private byte[] leafValue;
+  private int leafOffset = Page.FIRST_ROW_OFFSET;
+  private List<byte[]> nextLeafKeys = List.of();
+  private byte[] @Nullable [] nextLeafValues = NO_VALUES;
   private int nextLeafIndex;
-  private int readAheadCount = 1;
 
   TreeCursor(RowTree tree) throws IOException {
     this.tree = tree;
     Page root = tree.getRoot();
-    path = new Page[root.getLevel() + 1];
-    nextIndexes = new int[path.length];
-    path[root.getLevel()] = root;
-    descend(root.getLevel(), null);
+    int height = root.getLevel();
+    leafValue = root.getValue();
+    upperValues = height == 0 ? NO_VALUES : new byte[height][];
+    upperOffsets = height == 0 ? NO_OFFSETS : new int[height];
+    if (height > 0) {
+      upperValues[height - 1] = root.getValue();
+      upperOffsets[height - 1] = Page.FIRST_ROW_OFFSET;
+      descend(height, null);
+    }
   }
 
   /** Returns null after the last row. */
   @Nullable EncodedRow readNextRow() throws IOException {
-    for (int level = 0; level < path.length; level++) {
-      if (nextIndexes[level] < path[level].countRows()) {
-        EncodedRow row = path[level].getRow(nextIndexes[level]++);
-        descend(level, row);
+    if (leafOffset < leafValue.length) {
+      EncodedRow row = new EncodedRow(leafValue, leafOffset);
+      leafOffset = row.end;
+      return row;
+    }
+    for (int i = 0; i < upperValues.length; i++) {
+      if (upperOffsets[i] < upperValues[i].length) {
+        EncodedRow row = new EncodedRow(upperValues[i], upperOffsets[i]);
+        upperOffsets[i] = row.end;
+        descend(i + 1, row);
         return row;
       }
     }
@@ -48,39 +62,41 @@ final class TreeCursor {
 
   private void descend(int parentLevel, @Nullable EncodedRow lowerBound) throws IOException {
     for (int level = parentLevel - 1; level > 0; level--) {
-      path[level] = readPage(tree.createPageKey(level, lowerBound), level, null);
-      nextIndexes[level] = 0;
+      upperValues[level - 1] = readValue(tree.createPageKey(level, lowerBound), null);
+      upperOffsets[level - 1] = Page.FIRST_ROW_OFFSET;
     }
-    if (parentLevel > 0) {
-      if (nextLeafIndex == leafKeys.size()) {
-        readLeaves(lowerBound);
-      }
-      path[0] = readPage(leafKeys.get(nextLeafIndex), 0, leafValues[nextLeafIndex]);
-      nextLeafIndex++;
-      nextIndexes[0] = 0;
+    if (nextLeafIndex == nextLeafKeys.size()) {
+      readLeaves(lowerBound);
     }
+    leafValue = readValue(nextLeafKeys.get(nextLeafIndex), nextLeafValues[nextLeafIndex]);
+    leafOffset = Page.FIRST_ROW_OFFSET;
+    nextLeafIndex++;
   }
 
   /** The leaves after the one of {@code lowerBound} are those of the next rows of level 1. */
   private void readLeaves(@Nullable EncodedRow lowerBound) throws IOException {
-    leafKeys = new ArrayList<>();
-    leafKeys.add(tree.createPageKey(0, lowerBound));
-    int endIndex = Math.min(path[1].countRows(), nextIndexes[1] + readAheadCount - 1);
-    for (int i = nextIndexes[1], bytes = 0; i < endIndex && bytes < MAX_READ_AHEAD_KEY_BYTES; i++) {
-      leafKeys.add(tree.createPageKey(0, path[1].getRow(i)));
-      bytes += leafKeys.getLast().length;
+    int maxCount = Math.min(MAX_READ_AHEAD_COUNT, 4 * nextLeafKeys.size());
+    nextLeafKeys = new ArrayList<>();
+    nextLeafKeys.add(tree.createPageKey(0, lowerBound));
+    for (int offset = upperOffsets[0], keyBytes = 0;
+        offset < upperValues[0].length
+            && nextLeafKeys.size() < maxCount
+            && keyBytes < MAX_READ_AHEAD_KEY_BYTES;
+        keyBytes += nextLeafKeys.getLast().length) {
+      EncodedRow bound = new EncodedRow(upperValues[0], offset);
+      nextLeafKeys.add(tree.createPageKey(0, bound));
+      offset = bound.end;
     }
-    leafValues = tree.layout.pages().store.getShortValues(leafKeys);
+    nextLeafValues = tree.layout.pages().store.getShortValues(nextLeafKeys);
     nextLeafIndex = 0;
-    readAheadCount = Math.min(MAX_READ_AHEAD_COUNT, 2 * readAheadCount);
   }
 
   /** A cached page may be newer than {@code storedValue}. */
-  private Page readPage(byte[] key, int level, byte @Nullable [] storedValue) throws IOException {
+  private byte[] readValue(byte[] key, byte @Nullable [] storedValue) throws IOException {
     PageCache pages = tree.layout.pages();
     Page cached = pages.findPage(key);
     return cached != null
-        ? cached
-        : new Page(key, level, storedValue != null ? storedValue : pages.store.getValue(key));
+        ? cached.getValue()
+        : storedValue != null ? storedValue : pages.store.getValue(key);
   }
 }

@@ -17,13 +17,15 @@ final class TreeEditor {
   /** By level: the page that has the row, would have it, or ends just before it. */
   private final Page[] path = new Page[RowTree.MAX_LEVEL_COUNT];
 
-  /** By level: the number of that page's rows before the row. */
-  private final int[] indexes = new int[RowTree.MAX_LEVEL_COUNT];
+  /** By level: where that page has the row or would have it. */
+  private final int[] offsets = new int[RowTree.MAX_LEVEL_COUNT];
 
   private int height;
 
   /** -1 if the tree lacks the row. */
   private int foundLevel;
+
+  private int foundEnd;
 
   TreeEditor(PageCache pages) {
     this.pages = pages;
@@ -34,52 +36,53 @@ final class TreeEditor {
     Page page = tree.getRoot();
     height = page.getLevel();
     foundLevel = -1;
-    EncodedRow lowerBound = null;
+    EncodedRow found = null;
     for (int level = height; ; level--) {
-      int index = page.searchRow(row);
-      foundLevel = index >= 0 ? level : foundLevel;
+      int offset = page.searchRow(row);
       path[level] = page;
-      indexes[level] = index >= 0 ? index : ~index;
-      if (level == 0) {
-        return foundLevel < 0 ? null : path[foundLevel].getRow(indexes[foundLevel]);
+      offsets[level] = offset >= 0 ? offset : ~offset;
+      if (offset >= 0) {
+        found = new EncodedRow(page.getValue(), offset);
+        foundLevel = level;
+        foundEnd = found.end;
       }
-      lowerBound = indexes[level] > 0 ? page.getRow(indexes[level] - 1) : lowerBound;
-      page = pages.getPage(tree.createPageKey(level - 1, lowerBound), level - 1);
+      if (level == 0) {
+        return found;
+      }
+      Page child = page.findLinkedChild();
+      if (child == null) {
+        child = pages.getPage(tree.createPageKey(level - 1, findPreviousRow(level)), level - 1);
+        page.linkChild(child);
+      }
+      page = child;
     }
   }
 
   @Nullable EncodedRow findPredecessor() {
-    for (int level = 0; level <= height; level++) {
-      if (indexes[level] > 0) {
-        return path[level].getRow(indexes[level] - 1);
-      }
-    }
-    return null;
+    return findPreviousRow(0);
   }
 
   @Nullable EncodedRow findSuccessor(RowTree tree, EncodedRow row) throws IOException {
-    for (int level = 0; level <= height; level++) {
-      boolean isBelow = level < foundLevel;
-      Page page = isBelow ? pages.getPage(tree.createPageKey(level, row), level) : path[level];
-      int index = isBelow ? 0 : indexes[level] + (level == foundLevel ? 1 : 0);
-      if (index < page.countRows()) {
-        return page.getRow(index);
-      }
+    EncodedRow next = null;
+    for (int level = 0; level <= height && next == null; level++) {
+      next =
+          level < foundLevel
+              ? pages.getPage(tree.createPageKey(level, row), level).findRow(Page.FIRST_ROW_OFFSET)
+              : path[level].findRow(level == foundLevel ? foundEnd : offsets[level]);
     }
-    return null;
+    return next;
   }
 
   /** Replaces or inserts the row, after which only {@link #seekRow} is valid. */
   void putRow(RowTree tree, EncodedRow row) throws IOException {
     if (foundLevel >= 0) {
-      replaceRows(foundLevel, 1, row);
+      replaceRows(foundLevel, foundEnd, row);
     } else if (height > 0) {
       insertAtLevel(tree, row);
     } else {
-      replaceRows(0, 0, row);
-      if (path[0].countRows() > RowTree.MAX_FLAT_BOUND_COUNT
-          && tree.computeLevel(row) > 0
-          && findFlatRows(tree) == null) {
+      boolean wasEmpty = path[0].isEmpty();
+      replaceRows(0, offsets[0], row);
+      if (!wasEmpty && tree.computeLevel(row) > 0 && findFlatRows(tree) == null) {
         distributeRows(tree, path[0]);
       }
     }
@@ -100,12 +103,17 @@ final class TreeEditor {
     Arrays.fill(path, null);
   }
 
+  /** Returns the last row before the sought one that has at least {@code minLevel}, if any. */
+  private @Nullable EncodedRow findPreviousRow(int minLevel) {
+    EncodedRow previous = null;
+    for (int level = minLevel; level <= height && previous == null; level++) {
+      previous = path[level].findPreviousRow();
+    }
+    return previous;
+  }
+
   /** Returns all rows, or null if the tree must not be flat. */
   private static @Nullable List<EncodedRow> findFlatRows(RowTree tree) throws IOException {
-    Page root = tree.getRoot();
-    if (root.getLevel() > 0 && root.countRows() > RowTree.MAX_FLAT_BOUND_COUNT) {
-      return null;
-    }
     List<EncodedRow> rows = new ArrayList<>();
     int boundCount = 0;
     TreeCursor cursor = new TreeCursor(tree);
@@ -117,8 +125,8 @@ final class TreeEditor {
     return rows;
   }
 
-  private void replaceRows(int level, int count, @Nullable EncodedRow row) {
-    path[level].replaceRows(indexes[level], indexes[level] + count, row);
+  private void replaceRows(int level, int endOffset, @Nullable EncodedRow row) {
+    path[level].replaceRows(offsets[level], endOffset, row);
     pages.markDirty(path[level]);
   }
 
@@ -133,9 +141,9 @@ final class TreeEditor {
       root.setContent(rowLevel, Page.EMPTY_VALUE);
       var _ = seekRow(tree, row);
     }
-    replaceRows(rowLevel, 0, row);
+    replaceRows(rowLevel, offsets[rowLevel], row);
     for (int level = 0; level < rowLevel; level++) {
-      byte[] tail = path[level].removeTail(indexes[level]);
+      byte[] tail = path[level].removeTail(offsets[level]);
       pages.createPage(tree.createPageKey(level, row), level, tail);
       if (tail.length > 0) {
         pages.markDirty(path[level]);
@@ -144,7 +152,7 @@ final class TreeEditor {
   }
 
   private void removeAtLevel(RowTree tree, EncodedRow row) throws IOException {
-    replaceRows(foundLevel, 1, null);
+    replaceRows(foundLevel, foundEnd, null);
     for (int level = 0; level < foundLevel; level++) {
       Page following = pages.getPage(tree.createPageKey(level, row), level);
       if (!following.isEmpty()) {
@@ -171,9 +179,11 @@ final class TreeEditor {
   private void distributeRows(RowTree tree, Page root) throws IOException {
     Page flat = Page.ofRoot(root.key, root.getValue());
     clearPage(root);
-    for (int i = 0; i < flat.countRows(); i++) {
-      var _ = seekRow(tree, flat.getRow(i));
-      insertAtLevel(tree, flat.getRow(i));
+    for (EncodedRow row = flat.findRow(Page.FIRST_ROW_OFFSET);
+        row != null;
+        row = flat.findRow(row.end)) {
+      var _ = seekRow(tree, row);
+      insertAtLevel(tree, row);
     }
   }
 
@@ -183,7 +193,7 @@ final class TreeEditor {
       removeAtLevel(tree, row);
     }
     Page root = tree.getRoot();
-    rows.forEach(row -> root.replaceRows(root.countRows(), root.countRows(), row));
+    rows.forEach(row -> root.replaceRows(root.getEndOffset(), root.getEndOffset(), row));
     pages.markDirty(root);
   }
 }

@@ -71,7 +71,9 @@ final class TreePrefetcher {
       Descent descent = waiting.get(i);
       if (values[i] != null) {
         descent.page = pages.addPage(pageKeys.get(i), descent.page.getLevel() - 1, values[i]);
-        unfinished.add(descent);
+        if (descent.page.getLevel() > 0) {
+          unfinished.add(descent);
+        }
       }
     }
     return unfinished;
@@ -80,13 +82,19 @@ final class TreePrefetcher {
   /** Follows the cached pages, and returns the key of the first other one, if any. */
   private static byte @Nullable [] findMissingPage(Descent descent, PageCache pages) {
     while (descent.page.getLevel() > 0) {
-      int searchIndex = descent.page.searchRow(descent.row);
-      int index = searchIndex >= 0 ? searchIndex : ~searchIndex;
-      descent.lowerBound = index > 0 ? descent.page.getRow(index - 1) : descent.lowerBound;
-      byte[] key = descent.tree.createPageKey(descent.page.getLevel() - 1, descent.lowerBound);
-      Page child = pages.findPage(key);
+      Page page = descent.page;
+      var _ = page.searchRow(descent.row);
+      EncodedRow previous = page.findPreviousRow();
+      descent.lowerBound = previous != null ? previous : descent.lowerBound;
+      Page child = page.findLinkedChild();
       if (child == null) {
-        return key;
+        byte[] key = descent.tree.createPageKey(page.getLevel() - 1, descent.lowerBound);
+        // Only an earlier slice can have cached a leaf, and its flush has evicted it.
+        child = page.getLevel() == 1 ? null : pages.findPage(key);
+        if (child == null) {
+          return key;
+        }
+        page.linkChild(child);
       }
       descent.page = child;
     }

@@ -78,7 +78,11 @@ final class OperatorMerger implements Merger {
         chunks != null
             ? chunks
             : new ChunkWriter(
-                lake, bucketId, inputs.getFirst().snapshotId(), 1, backfills::deferChanges);
+                lake,
+                bucketId,
+                inputs.getFirst().snapshotId(),
+                estimateGroupCount(inputs.getFirst()),
+                backfills::deferChanges);
     while (!inputs.isEmpty() && resumeInput(inputs.getFirst(), writer)) {
       inputs.removeFirst();
       changeIndex = 0;
@@ -96,6 +100,12 @@ final class OperatorMerger implements Merger {
   @Override
   public List<Command.ReportBackfill> listBackfillReports(long snapshotId) {
     return List.of();
+  }
+
+  /** The input has the row changes of all buckets of the stage that this node has. */
+  private int estimateGroupCount(Input input) {
+    long sizeBytes = input.changes().stream().mapToLong(changes -> changes.length).sum();
+    return Math.clamp(sizeBytes / lake.config().bucketCount() / 16, 1, 2048);
   }
 
   private boolean resumeInput(Input input, ChunkWriter writer) throws IOException {

@@ -83,17 +83,17 @@ public final class Projection {
    */
   public boolean evaluate(RowBatch rows, int rowIndex, Contribution result) {
     Register register = result.register;
-    if (!filter.evaluate(rows, rowIndex, register) || register.number == 0) {
+    if (!evaluateValue(filter, rows, rowIndex, register) || register.number == 0) {
       return false;
     }
     for (int i = 0; i < columnEvaluators.length; i++) {
-      result.setDimension(i, columnEvaluators[i].evaluate(rows, rowIndex, register));
+      result.setDimension(i, evaluateValue(columnEvaluators[i], rows, rowIndex, register));
     }
     long[] accumulators = result.accumulators();
     accumulators[0] = 1;
     for (int i = 0; i < accumulatorEvaluators.length; i++) {
       accumulators[i + 1] =
-          accumulatorEvaluators[i].evaluate(rows, rowIndex, register) ? register.number : 0;
+          evaluateValue(accumulatorEvaluators[i], rows, rowIndex, register) ? register.number : 0;
     }
     return true;
   }
@@ -117,6 +117,14 @@ public final class Projection {
     } catch (ArithmeticException _) {
       return Outcome.FAILED;
     }
+  }
+
+  /** Most values are columns, for which this saves a virtual call. */
+  private static boolean evaluateValue(
+      Evaluator value, RowBatch rows, int rowIndex, Register result) {
+    return value instanceof ColumnEvaluator column
+        ? column.evaluate(rows, rowIndex, result)
+        : value.evaluate(rows, rowIndex, result);
   }
 
   private Outcome evaluateFailingRow(RowBatch rows, int rowIndex, Contribution result) {

@@ -28,15 +28,7 @@ record TypedExpression(
   }
 
   static TypedExpression ofColumn(Column column, int columnIndex, long bucketWidth) {
-    Evaluator evaluator =
-        column.type().isVarchar()
-            ? (rows, rowIndex, result) -> {
-              result.bytes = rows.getBytes(columnIndex, rowIndex);
-              return !rows.isNull(columnIndex, rowIndex);
-            }
-            : (rows, rowIndex, result) ->
-                result.set(rows.getLong(columnIndex, rowIndex))
-                    && !rows.isNull(columnIndex, rowIndex);
+    Evaluator evaluator = new ColumnEvaluator(columnIndex, column.type().isVarchar());
     return new TypedExpression(
         new Formula.ColumnValue(column.type(), column.name()),
         column.nullable(),

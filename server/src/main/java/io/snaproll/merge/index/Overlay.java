@@ -143,6 +143,11 @@ public final class Overlay {
     for (int i = 0; i < values.length; i++) {
       bits |= slots[computeStartIndex(EntryCursor.getRank(keys.getHash(firstKeyIndex + i)))];
     }
+    for (int i = 0; i < values.length && spilledBytes == 0; i++) {
+      long rank = EntryCursor.getRank(keys.getHash(firstKeyIndex + i));
+      long slot = slots[computeStartIndex(rank)];
+      bits |= entries.array()[getRank(slot) == rank ? (int) slot : 0];
+    }
     Prefetch.consume(bits);
     for (int i = 0; i < values.length; i++) {
       if (values[i] == null && findOffset(keys, firstKeyIndex + i) != 0) {
