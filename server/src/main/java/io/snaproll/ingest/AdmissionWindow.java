@@ -91,6 +91,11 @@ final class AdmissionWindow {
     return computeRowCount(WAITING_WINDOW_MILLIS);
   }
 
+  /** Returns the recent rate at which rows became visible. */
+  long getRowsPerSecond() {
+    return rowsPerSecond;
+  }
+
   /** Returns the most rows to combine into one file, which counts as one large request. */
   long getMaxGroupRowCount() {
     return computeRowCount(REPLICA_WINDOW_MILLIS);

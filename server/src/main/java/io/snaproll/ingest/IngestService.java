@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  * Group commit with backpressure. A request that finds the node idle starts at once; those that
  * arrive during a commit form the next group. Groups overlap only if the one in flight is large or
  * slow, or if a full one is waiting, which keeps the number of small files low on a fast store.
- * Groups are held while the window of {@link VisibilityLag} is full. A request that moves cursors
- * first waits until they are at its expected positions, so a source can send its next request
- * before the last one has committed. State belongs to the ingest executor, which never blocks and
- * also completes the results.
+ * Groups are held while the window of {@link VisibilityLag} is full, and spaced by a {@link
+ * CommitInterval}. A request that moves cursors first waits until they are at its expected
+ * positions, so a source can send its next request before the last one has committed. State belongs
+ * to the ingest executor, which never blocks and also completes the results.
  */
 public final class IngestService {
   /** Any number of views allows this many rows, and such a chunk of a load is not delayed. */
@@ -50,6 +50,7 @@ public final class IngestService {
     long rowCount;
     long sizeBytes;
     long startMillis;
+    boolean awaitedInterval;
 
     /** A request that moves cursors, or is beyond the limits, gets a group of its own. */
     boolean canAdd(IngestRequest request, long maxRowCount) {
@@ -57,6 +58,12 @@ public final class IngestService {
           && !requests.getFirst().hasPosition()
           && rowCount + request.rowCount() <= Math.min(maxRowCount, MAX_GROUP_ROW_COUNT)
           && sizeBytes + request.sizeBytes() <= MAX_GROUP_BYTES;
+    }
+
+    /** Returns whether a further request of the mean size would fit. */
+    boolean canGrow() {
+      return !requests.getFirst().hasPosition()
+          && rowCount + rowCount / requests.size() <= MAX_GROUP_ROW_COUNT;
     }
 
     boolean isOversized() {
@@ -78,6 +85,7 @@ public final class IngestService {
   private final List<Group> inFlightGroups = new ArrayList<>();
   private final VisibilityLag lag;
   private final Acknowledgements acknowledgements;
+  private final CommitInterval interval;
 
   /** A group could start, but the visibility window is full. */
   private boolean holding;
@@ -97,6 +105,7 @@ public final class IngestService {
     environment = cluster.environment();
     writer = new GroupWriter(cluster);
     lag = new VisibilityLag(cluster);
+    interval = new CommitInterval(environment.monotonicMillis());
     executor = environment.createExecutor("ingest", 1);
     acknowledgements =
         new Acknowledgements(
@@ -218,14 +227,34 @@ public final class IngestService {
     while (canStartGroup() && freeRowCount >= countStartingRows()) {
       Group group = waitingGroups.remove();
       group.startMillis = environment.monotonicMillis();
+      beginInterval(group);
       inFlightGroups.add(group);
       writer.commit(group.requests, outcome -> executor.execute(() -> finish(group, outcome)));
     }
     holding = canStartGroup();
+    if (shouldAwaitInterval() && !waitingGroups.getFirst().awaitedInterval) {
+      waitingGroups.getFirst().awaitedInterval = true;
+      long delayMillis = interval.getEndMillis() - environment.monotonicMillis();
+      environment.schedule(Math.max(0, delayMillis), executor, this::startGroups);
+    }
     backlogged =
         waitingGroups.size() > 1
             && waitingGroups.stream().mapToLong(group -> group.rowCount).sum()
                 > lag.getWindow().getMaxWaitingRowCount();
+  }
+
+  private void beginInterval(Group group) {
+    if (group.awaitedInterval && group.startMillis >= interval.getEndMillis()) {
+      interval.recordWait(group.requests.size(), group.requests.getLast().submitMillis());
+    }
+    boolean hasOperators = cluster.lake().getBucketLayout().countOperatorBuckets() > 0;
+    interval.recordStart(group.startMillis, hasOperators ? lag.getWindow().getRowsPerSecond() : 0);
+  }
+
+  private boolean shouldAwaitInterval() {
+    return waitingGroups.size() == 1
+        && waitingGroups.getFirst().canGrow()
+        && environment.monotonicMillis() < interval.getEndMillis();
   }
 
   /**
@@ -249,7 +278,9 @@ public final class IngestService {
       return inFlightGroups.size()
           < Math.clamp(limit, MIN_IN_FLIGHT_GROUP_LIMIT, MAX_IN_FLIGHT_GROUP_LIMIT);
     }
-    if (waitingGroups.isEmpty() || inFlightGroups.size() >= MIN_IN_FLIGHT_GROUP_LIMIT) {
+    if (waitingGroups.isEmpty()
+        || inFlightGroups.size() >= MIN_IN_FLIGHT_GROUP_LIMIT
+        || shouldAwaitInterval()) {
       return false;
     }
     if (inFlightGroups.isEmpty()) {
