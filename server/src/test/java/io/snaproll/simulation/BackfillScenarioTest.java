@@ -10,7 +10,6 @@ import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Command;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
-import io.snaproll.simulation.EventModel.ViewModel;
 import java.util.List;
 
 /** Backfills of a view of one table and of a join, in one change, with events between the steps. */
@@ -65,8 +64,10 @@ class BackfillScenarioTest {
   private static void createViews(ScriptedCluster cluster) {
     Schema base = cluster.simulation.history.getSchemas().getLatest();
     String ddl =
-        new ViewModel(VIEW_NAMES.get(0), 0, 0).formatDdl("orders")
-            + new ViewModel(VIEW_NAMES.get(1), 0, 0, 1).formatDdl("orders");
+        new ViewModel(VIEW_NAMES.get(0), 0, 0).formatDdl()
+            + new ViewModel(
+                    VIEW_NAMES.get(1), 0, 0, ViewInput.ONE_JOIN, ViewModel.Aggregate.SUM, false)
+                .formatDdl();
     cluster.commitCommand(
         cluster.getNode(0),
         Command.ChangeSchema.create(base, SchemaDefinition.capture(base, ddl), MAX_STEP_COUNT));

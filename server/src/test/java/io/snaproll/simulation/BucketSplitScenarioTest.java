@@ -11,7 +11,6 @@ import io.snaproll.lake.Command;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
-import io.snaproll.simulation.EventModel.ViewModel;
 import java.util.List;
 
 /** Splits of key buckets. A scripted cluster begins with the buckets 0 and 1. */
@@ -44,7 +43,7 @@ class BucketSplitScenarioTest {
       long taggedId = commitRequests(cluster, 20);
       cluster.commitCommand(node, new Command.CreateTag("before", taggedId));
       Schema base = cluster.simulation.history.getSchemas().getLatest();
-      String ddl = new ViewModel("added", 0, 0).formatDdl("orders");
+      String ddl = new ViewModel("added", 0, 0).formatDdl();
       cluster.commitCommand(
           node, Command.ChangeSchema.create(base, SchemaDefinition.capture(base, ddl), 7));
       for (int bucketId = 2; bucketId < 9; bucketId++) {

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.snaproll.access.Caller;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.LogFollower;
+import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.lake.SchemaCatalog;
@@ -22,9 +23,11 @@ import io.snaproll.schema.View;
 import io.snaproll.simulation.EventModel.Question;
 import io.snaproll.simulation.HoldClients.Grant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /** Dashboards with session tokens, and the checks of every answer and refusal that they get. */
@@ -54,9 +57,15 @@ final class ReadClients {
   private final Scheduler scheduler;
   private final long[] sessionTokens = new long[SESSION_COUNT];
 
+  private boolean drawsDayRanges;
+
   ReadClients(Simulation simulation) {
     this.simulation = simulation;
     scheduler = simulation.scheduler;
+  }
+
+  void enableDayRanges() {
+    drawsDayRanges = true;
   }
 
   /** Lets a session read its own write. */
@@ -141,7 +150,9 @@ final class ReadClients {
             ? (Long) scheduler.random().nextLong(EventModel.SELLER_COUNT)
             : null;
     int grouping = scheduler.random().nextInt(3);
-    return new Question(viewName, sellerId, grouping != 0, grouping != 1);
+    int firstDay =
+        drawsDayRanges && scheduler.drawChance(0.4) ? scheduler.random().nextInt(1, 3) : 0;
+    return new Question(viewName, sellerId, grouping != 0, grouping != 1, firstDay);
   }
 
   private CompletableFuture<Answer> read(Node node, Request request, HedgeCounter loop) {
@@ -202,11 +213,10 @@ final class ReadClients {
       if (readyId > 0) {
         scheduler.count(Coverage.ANSWER_FROM_BACKFILLED_VIEW);
       }
-      String expected =
-          EventModel.recompute(
-              history.listEvents(snapshotId), EventModel.ViewModel.of(view), question);
-      if (!view.operators().isEmpty() && !expected.equals("[]")) {
-        countJoinPaths(view, readyId > 0, history.wasRebuilt(snapshotId));
+      String expected = recompute(question, snapshotId);
+      ViewModel model = ViewModel.of(view);
+      if (model.input() != ViewInput.TABLE && !expected.equals("[]")) {
+        countJoinPaths(model, question, readyId > 0, history.wasRebuilt(snapshotId));
       }
       scheduler.check(
           actual.equals(expected),
@@ -225,13 +235,21 @@ final class ReadClients {
     checkStaleness(nodeId, request, sendMicros, answer);
   }
 
-  private void countJoinPaths(View view, boolean wasBackfilled, boolean wasRebuilt) {
+  private void countJoinPaths(
+      ViewModel view, Question question, boolean wasBackfilled, boolean wasRebuilt) {
     scheduler.count(Coverage.ANSWER_FROM_JOIN);
     if (wasBackfilled) {
       scheduler.count(Coverage.ANSWER_FROM_BACKFILLED_JOIN);
     }
-    if (view.operators().size() == 3) {
-      scheduler.count(Coverage.ANSWER_FROM_THREE_JOINS);
+    switch (view.input()) {
+      case THREE_JOINS -> scheduler.count(Coverage.ANSWER_FROM_THREE_JOINS);
+      case FULL_JOIN -> scheduler.count(Coverage.ANSWER_FROM_FULL_JOIN);
+      case PARENT_VIEW -> scheduler.count(Coverage.ANSWER_FROM_VIEW_ON_VIEW);
+      case OVERFLOWING -> scheduler.count(Coverage.ANSWER_BESIDE_OVERFLOWS);
+      default -> {}
+    }
+    if (view.aggregate() == ViewModel.Aggregate.COUNT_DISTINCT && !question.groupsByDay()) {
+      scheduler.count(Coverage.DISTINCT_COUNT_OVER_DAYS);
     }
     if (wasRebuilt) {
       scheduler.count(Coverage.JOIN_AT_REBUILT_SNAPSHOT);
@@ -264,6 +282,15 @@ final class ReadClients {
                       .filter(name -> refusal.detail().startsWith("view=" + name + " "))
                       .anyMatch(name -> wasViewMissing(name, request, sendSnapshotId))
                   : request.tag() != null && request.tag().deleted;
+          case INVALID_REQUEST -> isInexact(request, sendSnapshotId);
+          case VIEW_OVERFLOW -> {
+            scheduler.count(Coverage.OVERFLOW_REFUSAL);
+            yield holdsAtAnySnapshot(
+                request,
+                (question, snapshotId) ->
+                    findModel(question, snapshotId).input() == ViewInput.OVERFLOWING
+                        && recompute(question, snapshotId).equals(ViewModel.OVERFLOW));
+          }
           case SNAPSHOT_EXPIRED -> {
             if (request.snapshotId() != null) {
               simulation.holds.checkExpired(request.snapshotId(), sendMicros);
@@ -272,7 +299,49 @@ final class ReadClients {
           }
           default -> false;
         };
+    if (refusal.code() == ErrorCode.NOT_FOUND && refusal.detail().startsWith("view=")) {
+      scheduler.count(Coverage.MISSING_VIEW_REFUSAL);
+    }
     scheduler.check(isAllowed, "%s got %s: %s", request, refusal.code(), refusal.detail());
+  }
+
+  /** A view that began after the requested snapshot may refuse a query before that snapshot. */
+  private boolean isInexact(Request request, long sendSnapshotId) {
+    BiPredicate<Question, Long> isRefused =
+        (question, snapshotId) -> !findModel(question, snapshotId).mustAnswer(question);
+    List<Question> questionsOfMissingViews =
+        request.questions().stream()
+            .filter(question -> wasViewMissing(question.viewName(), request, sendSnapshotId))
+            .toList();
+    return holdsAtAnySnapshot(request, isRefused)
+        || holdsAtAnySnapshot(new Request(questionsOfMissingViews, 0, null, null, null), isRefused);
+  }
+
+  /** A refusal names no snapshot, so {@code condition} may hold at any that the request allows. */
+  private boolean holdsAtAnySnapshot(Request request, BiPredicate<Question, Long> condition) {
+    History history = simulation.history;
+    long lastId = Objects.requireNonNullElse(request.snapshotId(), history.getLatestSnapshotId());
+    long firstId = Objects.requireNonNullElse(request.snapshotId(), request.minSnapshotId());
+    for (long id = Math.min(lastId, history.getLatestSnapshotId()); id >= firstId; id--) {
+      for (Question question : request.questions()) {
+        if (history.getSchemas().findSchema(id).findView(question.viewName()).isPresent()
+            && condition.test(question, id)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private ViewModel findModel(Question question, long snapshotId) {
+    return EventModel.findModel(
+        simulation.history.getSchemas().findSchema(snapshotId), question.viewName());
+  }
+
+  private String recompute(Question question, long snapshotId) {
+    History history = simulation.history;
+    return EventModel.recompute(
+        history.listEvents(snapshotId), history.getSchemas().findSchema(snapshotId), question);
   }
 
   /**
@@ -281,7 +350,6 @@ final class ReadClients {
    * all the views that were ready at its snapshot.
    */
   private boolean wasViewMissing(String name, Request request, long sendSnapshotId) {
-    scheduler.count(Coverage.MISSING_VIEW_REFUSAL);
     SchemaCatalog.Versions schemas = simulation.history.getSchemas();
     Long requestedSnapshotId = request.snapshotId();
     if (request.tag() != null && !request.tag().deleted) {

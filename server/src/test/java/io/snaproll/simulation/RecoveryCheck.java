@@ -184,6 +184,7 @@ final class RecoveryCheck {
   private ReadClients.Request createRequest(long minSnapshotId, Long snapshotId) {
     List<Question> fullViews =
         listReadableViews(minSnapshotId, snapshotId).stream()
+            .filter(view -> ViewModel.of(view).input() != ViewInput.OVERFLOWING)
             .map(view -> new Question(view.name(), null, true, true))
             .toList();
     return new ReadClients.Request(fullViews, minSnapshotId, snapshotId, null, null);

@@ -5,7 +5,6 @@ import io.snaproll.lake.Command;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.schema.Table;
-import io.snaproll.simulation.EventModel.ViewModel;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -31,7 +30,7 @@ final class SchemaClients {
     scheduler = simulation.scheduler;
   }
 
-  /** Lets each later view have up to three joins. */
+  /** Lets each later view be of any kind. */
   void enableJoins() {
     drawsJoins = true;
   }
@@ -120,10 +119,13 @@ final class SchemaClients {
   }
 
   private String drawViewDdl(String name, Table table, long bonusFactor, boolean hasEmail) {
-    int joinCount = drawsJoins ? scheduler.random().nextInt(4) : 0;
-    String ddl = new ViewModel(name, table.id(), bonusFactor, joinCount).formatDdl(table.name());
+    ViewModel view =
+        drawsJoins
+            ? ViewModel.draw(scheduler, name, table.id(), bonusFactor, true)
+            : new ViewModel(name, table.id(), bonusFactor);
+    String ddl = view.formatDdl();
     // No question groups by email, so the answers stay the same.
-    return hasEmail && scheduler.drawChance(0.5)
+    return hasEmail && scheduler.drawChance(0.5) && view.allowsDimension()
         ? ddl.replace("day, COUNT", "day, t0.email, COUNT").replace("BY 1, 2", "BY 1, 2, 3")
         : ddl;
   }

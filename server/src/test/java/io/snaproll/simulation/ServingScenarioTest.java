@@ -17,7 +17,6 @@ import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
-import io.snaproll.simulation.EventModel.ViewModel;
 import io.snaproll.simulation.HoldClients.Grant;
 import io.snaproll.simulation.ReadClients.Request;
 import io.snaproll.simulation.ScriptedCluster.Reply;
@@ -29,7 +28,7 @@ import org.junit.jupiter.api.Test;
 /** Past defects of reads and of visibility. */
 class ServingScenarioTest {
   private static final String VIEW_NAME = "orders_daily";
-  private static final String ADDED_VIEW_DDL = new ViewModel("added", 0, 0).formatDdl("orders");
+  private static final String ADDED_VIEW_DDL = new ViewModel("added", 0, 0).formatDdl();
 
   @ScriptedTest
   void readOfASnapshotDoesNotShareThe404OfADeletedTag(long seed) {

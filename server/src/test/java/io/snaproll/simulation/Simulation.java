@@ -81,8 +81,8 @@ final class Simulation implements AutoCloseable {
   }
 
   /**
-   * Like {@link #run(long, boolean)}, with views over several tables and small thresholds. A third
-   * of the runs get their first operator buckets from a schema change, and a quarter have erasures.
+   * Like {@link #run(long, boolean)}, with views of every kind and small thresholds. A third of the
+   * runs get their first operator buckets from a schema change, and a quarter have erasures.
    */
   static Result runWithJoins(long seed, boolean printsTrace) {
     Scheduler scheduler = new Scheduler(seed, printsTrace);
@@ -90,10 +90,12 @@ final class Simulation implements AutoCloseable {
     boolean hasErasures = scheduler.drawChance(0.25);
     Scenario scenario =
         Scenario.draw(
-            scheduler, startsWithJoins ? EventModel.JOINED_DEFINITION : EventModel.DEFINITION);
+            scheduler,
+            startsWithJoins ? EventModel.drawDefinition(scheduler) : EventModel.DEFINITION);
     try (Simulation simulation =
         new Simulation(scheduler, hasErasures ? scenario.scaleForErasures() : scenario)) {
       simulation.schemas.enableJoins();
+      simulation.reads.enableDayRanges();
       simulation.thresholds = drawThresholds(scheduler);
       if (!startsWithJoins) {
         simulation.repeatDuringFaults(

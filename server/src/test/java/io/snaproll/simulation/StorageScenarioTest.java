@@ -13,7 +13,6 @@ import io.snaproll.lake.Member.Role;
 import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
-import io.snaproll.simulation.EventModel.ViewModel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +41,7 @@ class StorageScenarioTest {
       CompletableFuture<Long> commit = new CompletableFuture<>();
       cluster.simulation.writes.sendRequestTo(node, commit::complete);
       Schema base = cluster.simulation.history.getSchemas().getLatest();
-      String ddl = new ViewModel("added", 0, 0).formatDdl("orders");
+      String ddl = new ViewModel("added", 0, 0).formatDdl();
       cluster.commitCommand(
           node, Command.ChangeSchema.create(base, SchemaDefinition.capture(base, ddl), 3));
       cluster.assertInvariant("no event is committed", 2 * SECOND, () -> !commit.isDone());

@@ -171,8 +171,7 @@ final class WriteClients {
     }
     boolean fitsLargeBonus =
         schema.viewsOf(table).stream()
-            .allMatch(
-                view -> EventModel.ViewModel.of(view).bonusFactor() < SchemaClients.LARGE_BONUS);
+            .allMatch(view -> ViewModel.of(view).bonusFactor() < SchemaClients.LARGE_BONUS);
     return fitsLargeBonus && scheduler.drawChance(0.03)
         ? SchemaClients.LARGE_BONUS
         : scheduler.random().nextInt(100);
