@@ -835,7 +835,7 @@ components:
             required: [status]
             properties:
               status: { type: string }
-              phase: { type: string, enum: [restoring, warming_up], description: "Only from /health/live, on a node that is starting." }
+              phase: { type: string, enum: [restoring, catching_up, warming_up], description: "Only from /health/live, on a node that is starting." }
     Problem:
       description: An RFC 9457 problem. After a 5xx, the outcome of a write is unknown.
       headers:
