@@ -207,7 +207,7 @@ FROM %s GROUP BY 1, 2%s;
   private static Map<Group, List<Row>> groupRows(List<Row> rows, boolean bySeller, boolean byDay) {
     Map<Group, List<Row>> rowsByGroup =
         new TreeMap<>(
-            comparing(Group::sellerId, nullsLast(naturalOrder())).thenComparing(Group::day));
+            comparing(Group::sellerId, nullsLast(naturalOrder())).thenComparingLong(Group::day));
     for (Row row : rows) {
       Group group = new Group(bySeller ? row.sellerId() : null, byDay ? row.day() : 0);
       rowsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(row);
