@@ -41,13 +41,12 @@ public final class CheckpointExpiry implements GarbageSource {
 
   @Override
   public List<String> listGarbage() throws IOException {
+    // This blocks on the store, and a past tag of that time would be missing from the retention.
+    long unneededId = exchangeRetention.findLastUnneededSnapshotId();
     LakeState state = states.get();
     ExpiredSegments expired = state.getExpiredSegments();
     previousSnapshotId = expired.snapshotId();
-    return garbage.listExpiredKeys(
-        state.getRetention(),
-        Set.copyOf(expired.keys()),
-        exchangeRetention.findLastUnneededSnapshotId());
+    return garbage.listExpiredKeys(state.getRetention(), Set.copyOf(expired.keys()), unneededId);
   }
 
   @Override
