@@ -11,7 +11,7 @@
 | Publish the checkpoint at once, always | Rejected: beside a current peer, the node would only forward reads and lose its parallel replay. |
 | Publish when no other node has later figures | Chosen. The shards must be level and retained, and the process 1 s old. |
 
-With both changes the first tile came 15 s after the restart, at a load average of over 50 on 32 cores. They were not measured separately there.
+With both changes the first tile came 15 and 6 s after the restart, on a heavily loaded machine. In a third run, at a load average of over 200 on 32 cores, tiles were refused before the restart. The changes were not measured separately.
 In [the drills](connection-storm.md), publication came a few seconds before readiness at most, and few sessions gained: their tokens are later than the checkpoint.
 
 **Staleness.** A checkpoint was superseded before the process started, and log time is only a lower bound of real time. Such an answer reports "no bound", and any `max_staleness_ms` refuses it.
