@@ -5,7 +5,10 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The change records of one snapshot, in a linked list for each shard and view. Writer only. */
+/**
+ * The change records of one snapshot, in a linked list for each shard and view. Any thread may read
+ * it.
+ */
 final class ChangeIndex {
   private static final int BATCH_SIZE = 64;
   private static final int ESTIMATED_RECORD_BYTES = 20;
@@ -18,7 +21,8 @@ final class ChangeIndex {
   private static final int ENTRY_LENGTH = 4;
 
   private final int viewCount;
-  private final ChangeReader[] readers;
+  private final List<byte[]> changes;
+  private final int recordCount;
   private final int[] firstEntries;
   private int[] entries;
 
@@ -28,7 +32,7 @@ final class ChangeIndex {
   /** Skips the records of the shards that are null in {@code shardsById}. */
   ChangeIndex(List<byte[]> changes, @Nullable Shard[] shardsById, int viewCount) {
     this.viewCount = viewCount;
-    readers = new ChangeReader[changes.size()];
+    this.changes = changes;
     firstEntries = new int[shardsById.length * viewCount];
     long byteCount = 0;
     for (byte[] array : changes) {
@@ -37,9 +41,8 @@ final class ChangeIndex {
     entries =
         new int[(int) Math.min(byteCount / ESTIMATED_RECORD_BYTES + 1, 1 << 14) * ENTRY_LENGTH];
     int entry = ENTRY_LENGTH;
-    for (int i = 0; i < readers.length; i++) {
+    for (int i = 0; i < changes.size(); i++) {
       ChangeReader reader = new ChangeReader(changes.get(i));
-      readers[i] = reader;
       while (reader.nextRecord()) {
         if (shardsById[reader.shardId()] != null) {
           addEntry(entry, i, reader);
@@ -47,6 +50,16 @@ final class ChangeIndex {
         }
       }
     }
+    recordCount = entry / ENTRY_LENGTH - 1;
+  }
+
+  int recordCount() {
+    return recordCount;
+  }
+
+  /** Returns the cursors that one thread needs for {@link #passChanges}. */
+  ChangeReader[] openReaders() {
+    return changes.stream().map(ChangeReader::new).toArray(ChangeReader[]::new);
   }
 
   boolean hasChanges(int shardId, int viewId) {
@@ -56,7 +69,7 @@ final class ChangeIndex {
   /**
    * Passes the records in batches, so that the cache misses of their dictionary lookups overlap.
    */
-  void passChanges(int shardId, int viewId, TableWriter writer) {
+  void passChanges(int shardId, int viewId, ChangeReader[] readers, TableWriter writer) {
     SeriesDictionary dictionary = writer.table().dictionary();
     for (int entry = firstEntries[shardId * viewCount + viewId]; entry != 0; ) {
       long bits = 0;

@@ -111,7 +111,7 @@ public final class Shard {
       @Nullable Shard combinedTotals,
       long snapshotId,
       List<byte[]> changes) {
-    apply(shardsById, combinedTotals, snapshotId, new StagedChanges(), changes);
+    apply(shardsById, combinedTotals, snapshotId, new StagedChanges(), changes, ApplyThreads.NONE);
   }
 
   /**
@@ -122,13 +122,15 @@ public final class Shard {
       @Nullable Shard combinedTotals,
       long snapshotId,
       StagedChanges staged,
-      List<byte[]> changes) {
+      List<byte[]> changes,
+      ApplyThreads threads) {
     SnapshotApplier.apply(
         selectPreceding(shardsById, snapshotId),
         selectIfPreceding(combinedTotals, snapshotId),
         snapshotId,
         staged,
-        changes);
+        changes,
+        threads);
   }
 
   /** Adds some of the changes of a snapshot to {@code staged}, for its {@link #apply}. */

@@ -1,22 +1,26 @@
 package io.snaproll.rollup;
 
+import io.snaproll.change.ChangeReader;
 import io.snaproll.schema.View;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies one snapshot, shard by shard. The same few writers serve all shards, so their arrays stay
- * in the CPU caches, and each table is visited once. Writer only.
+ * Applies one snapshot, shard by shard. The same few writers serve all shards of a thread, so their
+ * arrays stay in the CPU caches, and each table is visited once. The writer thread owns it, and
+ * lends the shards of a large snapshot to {@link ApplyThreads} until the apply returns.
  */
 final class SnapshotApplier {
+  /** The work of a few milliseconds, which pays for another thread. */
+  private static final int RECORDS_PER_THREAD = 4_096;
+
   private final long snapshotId;
   private final List<View> views;
   private final ChangeIndex changes;
   private final StagedChanges staged;
-  private final TableWriter[] groupWriters;
-  private final TableWriter[] totalWriters;
 
   @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
   private long prefetchedBits;
@@ -27,8 +31,6 @@ final class SnapshotApplier {
     this.snapshotId = snapshotId;
     this.changes = changes;
     views = anyShard.schema().views();
-    groupWriters = createWriters(anyShard, false);
-    totalWriters = createWriters(anyShard, true);
   }
 
   /**
@@ -40,16 +42,17 @@ final class SnapshotApplier {
       @Nullable Shard combinedTotals,
       long snapshotId,
       StagedChanges staged,
-      List<byte[]> changes) {
+      List<byte[]> changes,
+      ApplyThreads threads) {
     Shard[] shards = Arrays.stream(shardsById).filter(Objects::nonNull).toArray(Shard[]::new);
     if (shards.length > 0) {
       ChangeIndex index = new ChangeIndex(changes, shardsById, shards[0].schema().nextViewId());
       new SnapshotApplier(shards[0], snapshotId, index, staged)
-          .applyToShards(shards, combinedTotals);
+          .applyToShards(shards, combinedTotals, threads);
     }
   }
 
-  private void applyToShards(Shard[] shards, @Nullable Shard combinedTotals) {
+  private void applyToShards(Shard[] shards, @Nullable Shard combinedTotals, ApplyThreads threads) {
     prefetchTables(shards);
     @Nullable TableWriter[] combinedWriters = new TableWriter[views.size()];
     if (combinedTotals != null) {
@@ -62,21 +65,10 @@ final class SnapshotApplier {
                 : null;
       }
     }
-    for (Shard shard : shards) {
-      shard.startApply();
-      for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
-        int viewId = views.get(viewIndex).id();
-        TableWriter stagedGroups = staged.findWriter(shard.shardId(), viewId);
-        if (stagedGroups != null || changes.hasChanges(shard.shardId(), viewId)) {
-          applyToView(
-              shard,
-              viewIndex,
-              Objects.requireNonNullElse(stagedGroups, groupWriters[viewIndex]),
-              combinedWriters[viewIndex]);
-        }
-      }
-      shard.finishApply();
-    }
+    threads.runWorkers(
+        shards.length,
+        (changes.recordCount() + staged.countCells()) / RECORDS_PER_THREAD,
+        () -> new Worker(shards, combinedWriters));
     if (combinedTotals != null) {
       for (TableWriter writer : combinedWriters) {
         if (writer != null) {
@@ -85,21 +77,6 @@ final class SnapshotApplier {
       }
       combinedTotals.finishApply();
     }
-  }
-
-  private void applyToView(
-      Shard shard, int viewIndex, TableWriter groups, @Nullable TableWriter combined) {
-    View view = views.get(viewIndex);
-    TableWriter totals = totalWriters[viewIndex];
-    groups.setTable(shard.getWritableTable(view, false));
-    totals.setTable(shard.getWritableTable(view, true));
-    changes.passChanges(shard.shardId(), view.id(), groups);
-    groups.copyChanges(totals);
-    if (combined != null) {
-      totals.copyChanges(combined);
-    }
-    groups.applyChanges(snapshotId);
-    totals.applyChanges(snapshotId);
   }
 
   /** Loads the objects of the tables, in one loop for each level of indirection. */
@@ -126,10 +103,55 @@ final class SnapshotApplier {
     prefetchedBits = bits;
   }
 
-  private TableWriter[] createWriters(Shard shard, boolean totals) {
-    TableWriter[] writers = new TableWriter[views.size()];
-    Arrays.setAll(
-        writers, viewIndex -> new TableWriter(shard.getTable(views.get(viewIndex), totals)));
-    return writers;
+  /** Applies the snapshot to the shards that one thread takes. */
+  private final class Worker implements IntConsumer {
+    private final Shard[] shards;
+    private final @Nullable TableWriter[] combinedWriters;
+    private final ChangeReader[] readers = changes.openReaders();
+    private final TableWriter[] groupWriters = new TableWriter[views.size()];
+    private final TableWriter[] totalWriters = new TableWriter[views.size()];
+
+    Worker(Shard[] shards, @Nullable TableWriter[] combinedWriters) {
+      this.shards = shards;
+      this.combinedWriters = combinedWriters;
+    }
+
+    @Override
+    public void accept(int shardIndex) {
+      Shard shard = shards[shardIndex];
+      shard.startApply();
+      for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
+        int viewId = views.get(viewIndex).id();
+        TableWriter stagedGroups = staged.findWriter(shard.shardId(), viewId);
+        if (stagedGroups != null || changes.hasChanges(shard.shardId(), viewId)) {
+          applyToView(shard, viewIndex, stagedGroups);
+        }
+      }
+      shard.finishApply();
+    }
+
+    private void applyToView(Shard shard, int viewIndex, @Nullable TableWriter stagedGroups) {
+      View view = views.get(viewIndex);
+      Table groupTable = shard.getWritableTable(view, false);
+      Table totalsTable = shard.getWritableTable(view, true);
+      if (groupWriters[viewIndex] == null) {
+        groupWriters[viewIndex] = new TableWriter(groupTable);
+        totalWriters[viewIndex] = new TableWriter(totalsTable);
+      }
+      TableWriter groups = Objects.requireNonNullElse(stagedGroups, groupWriters[viewIndex]);
+      TableWriter totals = totalWriters[viewIndex];
+      groups.setTable(groupTable);
+      totals.setTable(totalsTable);
+      changes.passChanges(shard.shardId(), view.id(), readers, groups);
+      groups.copyChanges(totals);
+      TableWriter combined = combinedWriters[viewIndex];
+      if (combined != null) {
+        synchronized (combined) {
+          totals.copyChanges(combined);
+        }
+      }
+      groups.applyChanges(snapshotId);
+      totals.applyChanges(snapshotId);
+    }
   }
 }

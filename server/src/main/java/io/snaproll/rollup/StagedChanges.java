@@ -1,5 +1,6 @@
 package io.snaproll.rollup;
 
+import io.snaproll.change.ChangeReader;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -32,6 +33,7 @@ public final class StagedChanges {
 
   private final Long2ObjectMap<StagedTable> tables = new Long2ObjectOpenHashMap<>(0);
   private long appliedBytes;
+  private long cellCount;
 
   /** Estimates, on the high side, the heap that these changes and their apply take. */
   public long estimateAppliedBytes() {
@@ -46,6 +48,7 @@ public final class StagedChanges {
     }
     Schema schema = shards.getFirst().schema();
     ChangeIndex index = new ChangeIndex(changes, shardsById, schema.nextViewId());
+    ChangeReader[] readers = index.openReaders();
     for (Shard shard : shards) {
       for (View view : schema.views()) {
         if (index.hasChanges(shard.shardId(), view.id())) {
@@ -56,10 +59,14 @@ public final class StagedChanges {
                       new StagedTable(
                           new TableWriter(shard.getWritableTable(view, false)),
                           new LongOpenHashSet(1)));
-          addToTable(table, index, shard.shardId());
+          addToTable(table, index, readers, shard.shardId());
         }
       }
     }
+  }
+
+  long countCells() {
+    return cellCount;
   }
 
   @Nullable TableWriter findWriter(int shardId, int viewId) {
@@ -67,15 +74,17 @@ public final class StagedChanges {
     return table == null ? null : table.writer();
   }
 
-  private void addToTable(StagedTable table, ChangeIndex changes, int shardId) {
+  private void addToTable(
+      StagedTable table, ChangeIndex changes, ChangeReader[] readers, int shardId) {
     TableLayout layout = table.writer().table().layout();
     SeriesDictionary dictionary = table.writer().table().dictionary();
     Deltas deltas = table.writer().deltas();
     int firstNumber = deltas.size();
     appliedBytes += firstNumber == 0 ? TABLE_BYTES : 0;
     appliedBytes -= estimateSeriesBytes(layout, dictionary);
-    changes.passChanges(shardId, layout.view().id(), table.writer());
+    changes.passChanges(shardId, layout.view().id(), readers, table.writer());
     appliedBytes += estimateSeriesBytes(layout, dictionary);
+    cellCount += deltas.size() - firstNumber;
     long width = layout.accumulatorCount();
     for (int number = firstNumber; number < deltas.size(); number++) {
       appliedBytes += CELL_BYTES + width * CELL_BYTES_PER_ACCUMULATOR;

@@ -28,7 +28,7 @@ final class StagedChangesTest {
       fixture.retractRow(0, 0, "USD", Long.MAX_VALUE);
     }
 
-    Shard.apply(chunked.shards, null, 1, staged, List.of(chunked.takeChanges()));
+    Shard.apply(chunked.shards, null, 1, staged, List.of(chunked.takeChanges()), ApplyThreads.NONE);
 
     assertSameAnswers(whole.commitSnapshot());
     assertThat(chunked.readRows("daily", 1)).isNotEqualTo(chunked.readRows("daily", 0));

@@ -1,6 +1,7 @@
 package io.snaproll.rollup.replica;
 
 import io.snaproll.merge.ChangeFeed;
+import io.snaproll.rollup.ApplyThreads;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.StagedChanges;
 import java.util.List;
@@ -17,12 +18,18 @@ final class ChunkApplier {
 
   private final @Nullable Shard[] shardsById;
   private final long maxAppliedBytes;
+  private final ApplyThreads threads;
   private long nextSnapshotId;
 
   /** Null once it has stopped. */
   private @Nullable StagedChanges staged = new StagedChanges();
 
-  ChunkApplier(@Nullable Shard[] shardsById, long firstSnapshotId, long maxAppliedBytes) {
+  ChunkApplier(
+      @Nullable Shard[] shardsById,
+      long firstSnapshotId,
+      long maxAppliedBytes,
+      ApplyThreads threads) {
+    this.threads = threads;
     this.shardsById = shardsById;
     this.maxAppliedBytes = maxAppliedBytes;
     nextSnapshotId = firstSnapshotId;
@@ -44,7 +51,8 @@ final class ChunkApplier {
           combinedTotals,
           nextSnapshotId++,
           staged,
-          isSmall ? chunks.changes() : List.of());
+          isSmall ? chunks.changes() : List.of(),
+          threads);
       staged = new StagedChanges();
     }
   }

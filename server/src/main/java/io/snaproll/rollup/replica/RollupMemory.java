@@ -1,5 +1,6 @@
 package io.snaproll.rollup.replica;
 
+import io.snaproll.rollup.ApplyThreads;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.MemoryAccount;
 import io.snaproll.runtime.MemoryPool;
@@ -14,6 +15,7 @@ public final class RollupMemory {
 
   private static final int EVICTION_START_PERCENT = 85;
   private static final int SHARDS_PERCENT = 70;
+  private static final int MAX_APPLY_THREAD_COUNT = 7;
   private static final int COMBINED_TOTALS_PERCENT = 10;
   private static final int SNAPSHOT_PERCENT = 35;
   private static final int REBUILD_PERCENT = 10;
@@ -53,6 +55,7 @@ public final class RollupMemory {
   private final long maxBytes;
   private final Executor evictionExecutor;
   private final ParallelApplier spillApplier;
+  private final ApplyThreads applyThreads;
   private final AtomicInteger shardCount = new AtomicInteger();
   private final Object oversizedSpillLock = new Object();
   private volatile @Nullable CheckpointReservation checkpointReservation;
@@ -61,6 +64,12 @@ public final class RollupMemory {
     this.account = account;
     this.maxBytes = maxBytes;
     evictionExecutor = environment.createExecutor("shard-evict", EVICTION_THREAD_COUNT);
+    int applyThreadCount = Math.min(environment.processorCount() - 1, MAX_APPLY_THREAD_COUNT);
+    applyThreads =
+        applyThreadCount == 0
+            ? ApplyThreads.NONE
+            : new ApplyThreads(
+                environment.createExecutor("apply-shared", applyThreadCount), applyThreadCount);
     spillApplier =
         new ParallelApplier(
             "snapshot-spill", environment.processorCount(), environment::createExecutor);
@@ -119,6 +128,10 @@ public final class RollupMemory {
 
   ParallelApplier getSpillApplier() {
     return spillApplier;
+  }
+
+  ApplyThreads getApplyThreads() {
+    return applyThreads;
   }
 
   /** A {@link SnapshotSpill} holds it while it sums a shard that has a group of megabytes. */

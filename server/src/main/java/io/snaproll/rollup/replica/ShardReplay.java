@@ -4,6 +4,7 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.Restoration;
 import io.snaproll.merge.ChangeFeed;
+import io.snaproll.rollup.ApplyThreads;
 import io.snaproll.rollup.CombinedTotals;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SliceIndex;
@@ -132,7 +133,15 @@ public final class ShardReplay {
     long groupBytes = context.memory().getSnapshotBytes() / groups.size();
     appliers =
         groups.stream()
-            .map(group -> new ChunkApplier(indexShards(group), snapshotId + 1, groupBytes))
+            .map(
+                group ->
+                    new ChunkApplier(
+                        indexShards(group),
+                        snapshotId + 1,
+                        groupBytes,
+                        parallelApplier == null
+                            ? context.memory().getApplyThreads()
+                            : ApplyThreads.NONE))
             .toList();
     trigger = new Trigger(executor, this::advance);
     evictor = new ShardEvictor(context, this.shards, trigger::fire);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.snaproll.change.ChangeReader;
 import io.snaproll.lake.Retention;
 import io.snaproll.merge.ChangeFeed;
+import io.snaproll.rollup.ApplyThreads;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.ShardLoader;
 import io.snaproll.rollup.SnapshotUnavailableException;
@@ -201,7 +202,7 @@ final class SnapshotSpill {
     }
 
     void writeRun() throws IOException {
-      Shard.apply(scratchShards, null, SCRATCH_SNAPSHOT_ID, staged, List.of());
+      Shard.apply(scratchShards, null, SCRATCH_SNAPSHOT_ID, staged, List.of(), ApplyThreads.NONE);
       staged = new StagedChanges();
       Shard scratch = requireNonNull(scratchShards[shardId]);
       scratchShards[shardId] = ShardLoader.createOverlayShard(schema, shardId);
