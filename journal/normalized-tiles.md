@@ -43,7 +43,15 @@ Each change goes to the groups, the shard's totals and the node's combined total
 
 Totals by day of the product view become a point query. The cost: one product over all sellers, or a grouping by a `BIGINT` with few values, now scans the groups. That cost was not measured.
 
+## Several threads for a large snapshot
+
+One thread applied every view, so it would limit a node at about 200,000 events a second. For each 4,096 change records, `ApplyThreads` lends shards to one more thread. The threads take the next
+shard that nobody has begun, so the writer waits only for work in progress, and the simulation needs no second path. Dividing by view was rejected because one view can be most of the work.
+
+Alternate snapshots of 7,000 events took 24 to 60 ms with one thread, and 2 to 26% less with four, in eight rounds at a load average of 135 to 220 on 32 cores. No core was idle, so this
+is a lower bound; the gain on an idle machine is not measured. Indexing the records, and staging a snapshot of several chunks, are still serial.
+
 ## What remains
 
-- The apply is one thread, at 37 to 49% of a core here. Its profile is flat: prefetches of cells, and lookups of series and pages. In a node with 40,000 events a second it took 0.36 cores before the change of the totals.
+- The apply takes 37 to 49% of a core here. Its profile is flat: prefetches of cells, and lookups of series and pages. In a node with 40,000 events a second it took 0.36 cores before the change of the totals.
 - Totals by region read all 64 shards in the scan pool, for 65 to 80 µs. Answering small views on the event loop would lose the scan cache's 250 ms of sharing, and was estimated to gain nothing.
