@@ -15,7 +15,9 @@ import java.util.List;
  * It can yield after any row and flow. One thread at a time uses it.
  */
 final class OperatorRows {
-  private static final int MAX_ROW_COUNT = 256;
+  /** Small, because each operator of each bucket retains arrays of this length. */
+  private static final int MAX_ROW_COUNT = 60;
+
   private static final int MAX_SIZE_BYTES = 64 << 10;
 
   /** The work of an evaluation, in the unit of {@link OperatorOutput#recordInput}. */
