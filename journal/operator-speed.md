@@ -2,7 +2,7 @@
 
 **Goal.** The eight views of [the normalized schema](../examples/normalized.sql) in 4 µs of processor time an event, for operators, exchange and their storage, and under 110 bytes of state an event. A handwritten program without exchange or disk takes 0.6 µs.
 
-**Result.** The state meets its goal: 34 bytes of key index and 54 of arrangements, after `bench --workload normalized` with 11.5M events. The time does not: 10 to 13 µs on the machine below.
+**Result.** The state meets its goal: 34 bytes of key index and 54 of arrangements, as `bench --workload normalized` reported them for variant B. The time does not: 10 to 13 µs on the machine below.
 
 ## Method
 
