@@ -2,6 +2,7 @@ package io.snaproll.change;
 
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
@@ -68,9 +69,38 @@ public final class Changes {
     }
   }
 
-  /** Returns the records of {@code changes} whose shard or destination is in {@code shardIds}. */
-  public static byte[] retainShards(byte[] changes, BitSet shardIds) {
-    return retainRecords(changes, reader -> shardIds.get(reader.shardId()));
+  /**
+   * Returns the records of a chunk whose shard or destination is in {@code shardIds}. It reads the
+   * records of the shards only if {@code shardIds} has some of those but not all.
+   */
+  public static byte[] retainShards(byte[] chunk, BitSet shardIds, int shardCount) {
+    boolean hasAllShards = shardIds.nextClearBit(0) >= shardCount;
+    boolean hasNoShard = shardIds.previousSetBit(shardCount - 1) < 0;
+    IntArrayList startsAndEnds = new IntArrayList();
+    int sizeBytes = 0;
+    for (ByteReader reader = new ByteReader(chunk); reader.hasRemaining(); ) {
+      int start = reader.position();
+      int end = reader.readUnsignedInt() + reader.position();
+      int shardId = reader.readUnsignedInt();
+      if (shardId < shardCount && (hasAllShards || hasNoShard)) {
+        end = chunk.length;
+      }
+      if (shardIds.get(shardId)) {
+        startsAndEnds.add(start);
+        startsAndEnds.add(end);
+        sizeBytes += end - start;
+      }
+      reader.seek(end);
+    }
+    if (sizeBytes == chunk.length) {
+      return chunk;
+    }
+    ByteWriter retained = new ByteWriter(sizeBytes);
+    for (int i = 0; i < startsAndEnds.size(); i += 2) {
+      int start = startsAndEnds.getInt(i);
+      retained.writeRaw(chunk, start, startsAndEnds.getInt(i + 1) - start);
+    }
+    return retained.takeByteArray();
   }
 
   public static byte[] retainRecords(byte[] changes, Predicate<ChangeReader> filter) {

@@ -19,6 +19,8 @@ public final class RowChangeWriter {
   /** Part of the lake format. */
   private static final Hasher64 KEY_HASHER = Hashing.xxh3_64();
 
+  private static final int MIN_RECORD_BYTES = 64;
+
   private final int shardCount;
   private final int partitionCount;
   private final Int2ObjectMap<Accumulators> sumsByCount = new Int2ObjectOpenHashMap<>();
@@ -26,10 +28,17 @@ public final class RowChangeWriter {
   private final ByteWriter key = new ByteWriter();
   private final ByteWriter values = new ByteWriter();
   private final byte[] packedUuid = new byte[UuidText.PACKED_BYTES];
+  private final int expectedRecordBytes;
   private int sizeBytes;
 
   /** Each stage has {@code partitionCount} operator buckets. */
   public RowChangeWriter(int shardCount, int partitionCount) {
+    this(shardCount, partitionCount, 0);
+  }
+
+  /** {@code expectedRecordBytes} only sizes buffers. */
+  public RowChangeWriter(int shardCount, int partitionCount, int expectedRecordBytes) {
+    this.expectedRecordBytes = expectedRecordBytes;
     this.shardCount = shardCount;
     this.partitionCount = partitionCount;
   }
@@ -47,8 +56,7 @@ public final class RowChangeWriter {
     int partition = (int) Math.unsignedMultiplyHigh(keyHash, partitionCount);
     ByteWriter record =
         recordsByDestinationId.computeIfAbsent(
-            shardCount + (target.stage() - 1) * partitionCount + partition,
-            RowChangeWriter::beginRecord);
+            shardCount + (target.stage() - 1) * partitionCount + partition, this::beginRecord);
     int previousSize = record.size();
     writeField(key, record);
     Accumulators sums = sumsByCount.computeIfAbsent(target.accumulatorCount(), Accumulators::new);
@@ -67,19 +75,25 @@ public final class RowChangeWriter {
     if (sizeBytes == 0) {
       return groupChanges;
     }
-    ByteWriter changes = new ByteWriter(sizeBytes + groupChanges.length);
     int[] destinationIds = recordsByDestinationId.keySet().toIntArray();
     Arrays.sort(destinationIds);
+    ByteWriter lengths = new ByteWriter();
+    int totalBytes = groupChanges.length;
+    for (ByteWriter record : recordsByDestinationId.values()) {
+      lengths.writeUnsigned(record.size());
+      totalBytes += record.size();
+    }
+    ByteWriter changes = new ByteWriter(totalBytes + lengths.size());
     for (int destinationId : destinationIds) {
       writeField(recordsByDestinationId.remove(destinationId), changes);
     }
     changes.writeRaw(groupChanges, 0, groupChanges.length);
     sizeBytes = 0;
-    return changes.toByteArray();
+    return changes.takeByteArray();
   }
 
-  private static ByteWriter beginRecord(int destinationId) {
-    ByteWriter record = new ByteWriter();
+  private ByteWriter beginRecord(int destinationId) {
+    ByteWriter record = new ByteWriter(MIN_RECORD_BYTES + expectedRecordBytes);
     record.writeUnsigned(destinationId);
     record.writeUnsigned(0);
     return record;

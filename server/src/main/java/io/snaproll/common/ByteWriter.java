@@ -88,6 +88,11 @@ public final class ByteWriter {
     return Arrays.copyOf(bytes, size);
   }
 
+  /** Like {@link #toByteArray}, without a copy of a full buffer. No write may follow. */
+  public byte[] takeByteArray() {
+    return size == bytes.length ? bytes : toByteArray();
+  }
+
   private void reserve(int byteCount) {
     if (bytes.length - size < byteCount) {
       bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, byteCount), size + size / 2));

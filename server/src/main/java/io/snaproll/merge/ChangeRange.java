@@ -88,7 +88,7 @@ record ChangeRange(
     }
     List<ChangeChunk> retained = new ArrayList<>();
     for (ChangeChunk chunk : chunks) {
-      byte[] changes = Changes.retainShards(chunk.changes(), shardIds);
+      byte[] changes = Changes.retainShards(chunk.changes(), shardIds, shardCount);
       retained.add(new ChangeChunk(chunk.position(), chunk.endsSnapshot(), changes));
     }
     retained.removeIf(ChangeChunk::canBeOmitted);

@@ -58,7 +58,11 @@ final class ChunkWriter implements OperatorOutput {
     maxSumBytes = thresholds.chunkBytes();
     LakeConfig config = lake.config();
     changes = new ChangeWriter(config.shardCount(), expectedGroupCount);
-    rowChanges = new RowChangeWriter(config.shardCount(), config.bucketCount());
+    rowChanges =
+        new RowChangeWriter(
+            config.shardCount(),
+            config.bucketCount(),
+            expectedGroupCount * TYPICAL_CHANGE_BYTES / config.bucketCount());
     start = ChangePosition.startOf(firstSnapshotId);
     position = start;
   }

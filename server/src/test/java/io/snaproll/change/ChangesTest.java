@@ -88,7 +88,23 @@ final class ChangesTest {
         fixture.addRow(seller, 0, "USD", seller);
       }
     }
-    assertThat(Changes.retainShards(all, shardIds)).isNotEmpty().isEqualTo(fixture.takeChanges());
+    assertThat(Changes.retainShards(all, shardIds, 8))
+        .isNotEmpty()
+        .isEqualTo(fixture.takeChanges());
+  }
+
+  @Test
+  void retainShardsSelectsAmongRowRecordsAndShardRecords() {
+    int shardCount = 2;
+    byte[][] records = {{3, 2, 0, 7}, {2, 4, 0}, {3, 0, 4, 1}, {2, 1, 4}, {3, 0, 4, 2}};
+    for (long mask = 0; mask < 32; mask++) {
+      BitSet shardIds = BitSet.valueOf(new long[] {mask});
+      byte[][] expected =
+          Arrays.stream(records).filter(record -> shardIds.get(record[1])).toArray(byte[][]::new);
+
+      assertThat(Changes.retainShards(Bytes.concat(records), shardIds, shardCount))
+          .isEqualTo(Bytes.concat(expected));
+    }
   }
 
   @ParameterizedTest
