@@ -81,9 +81,12 @@ record ChangeRange(
         : this;
   }
 
+  boolean hasRowChanges(int shardCount) {
+    return chunks.stream().anyMatch(chunk -> Changes.hasRowChanges(chunk.changes(), shardCount));
+  }
+
   ChangeRange retainShards(BitSet shardIds, int shardCount) {
-    if (shardIds.nextClearBit(0) >= shardCount
-        && chunks.stream().noneMatch(chunk -> Changes.hasRowChanges(chunk.changes(), shardCount))) {
+    if (shardIds.nextClearBit(0) >= shardCount && !hasRowChanges(shardCount)) {
       return this;
     }
     List<ChangeChunk> retained = new ArrayList<>();
