@@ -16,8 +16,11 @@ final class HeapSource implements TableSource {
   private final SortedBlocks cells;
   private final SortedBlocks excess;
 
-  /** By series of this source, its index in the table. */
-  private final LongArray seriesByRank;
+  /** For each series, its key's length above its index in the table, and then the key's words. */
+  private final LongArray keys;
+
+  /** By series of this source, its offset in {@link #keys}. */
+  private final LongArray keyOffsets;
 
   private HeapSource(
       HeapReader reader,
@@ -32,13 +35,16 @@ final class HeapSource implements TableSource {
     BitSet series = new BitSet();
     cells.forEachSeries(series::set);
     excess.forEachSeries(series::set);
-    seriesByRank = sortSeries(reader, series, scratch);
+    keys = scratch.createArray(0);
+    keyOffsets = scratch.createArray(0);
+    series.stream().forEach(this::addKey);
+    it.unimi.dsi.fastutil.Arrays.quickSort(0, seriesCount(), this::compareKeys, keyOffsets::swap);
     LongArray ranks = scratch.createArray(series.length());
-    for (int rank = 0; rank < seriesByRank.length(); rank++) {
-      ranks.set(seriesByRank.get(rank), rank);
+    for (int rank = 0; rank < seriesCount(); rank++) {
+      ranks.set(getTableIndex(rank), rank);
     }
     for (SortedBlocks blocks : new SortedBlocks[] {cells, excess}) {
-      blocks.sortBlocks(index -> (int) ranks.get(index), rank -> (int) seriesByRank.get(rank));
+      blocks.sortBlocks(index -> (int) ranks.get(index), this::getTableIndex);
     }
   }
 
@@ -70,12 +76,20 @@ final class HeapSource implements TableSource {
 
   @Override
   public int seriesCount() {
-    return (int) seriesByRank.length();
+    return (int) keyOffsets.length();
   }
 
   @Override
   public byte[] getKey(int seriesIndex) {
-    return StoredKeys.encodeKey(reader, (int) seriesByRank.get(seriesIndex));
+    long offset = keyOffsets.get(seriesIndex);
+    byte[] key = new byte[(int) (keys.get(offset) >>> Integer.SIZE)];
+    for (int i = 0; i < key.length; i++) {
+      key[i] =
+          (byte)
+              (keys.get(offset + 1 + i / Long.BYTES)
+                  >>> ((Long.BYTES - 1 - i % Long.BYTES) * Byte.SIZE));
+    }
+    return key;
   }
 
   /** Each of the two cursors can be opened once. */
@@ -111,35 +125,27 @@ final class HeapSource implements TableSource {
     };
   }
 
-  /** Returns the indexes of {@code series} in the order of their stored keys. */
-  private static LongArray sortSeries(HeapReader reader, BitSet series, Scratch scratch) {
-    // For each series, its index and then its key as big-endian words.
-    LongArray keys = scratch.createArray(0);
-    LongArray order = scratch.createArray(0);
-    for (int index = series.nextSetBit(0); index >= 0; index = series.nextSetBit(index + 1)) {
-      order.add(keys.length());
-      keys.add(index);
-      byte[] key = StoredKeys.encodeKey(reader, index);
-      LongBuffer words =
-          ByteBuffer.wrap(Arrays.copyOf(key, Math.ceilDiv(key.length, Long.BYTES) * Long.BYTES))
-              .asLongBuffer();
-      while (words.hasRemaining()) {
-        keys.add(words.get());
-      }
+  private int getTableIndex(int rank) {
+    return (int) keys.get(keyOffsets.get(rank));
+  }
+
+  /** The words are big-endian, so they compare as the bytes do. */
+  private void addKey(int tableIndex) {
+    byte[] key = StoredKeys.encodeKey(reader, tableIndex);
+    keyOffsets.add(keys.length());
+    keys.add(((long) key.length << Integer.SIZE) | tableIndex);
+    LongBuffer words =
+        ByteBuffer.wrap(Arrays.copyOf(key, Math.ceilDiv(key.length, Long.BYTES) * Long.BYTES))
+            .asLongBuffer();
+    while (words.hasRemaining()) {
+      keys.add(words.get());
     }
-    it.unimi.dsi.fastutil.Arrays.quickSort(
-        0,
-        (int) order.length(),
-        (left, right) -> compareKeys(keys, order.get(left), order.get(right)),
-        order::swap);
-    for (int rank = 0; rank < order.length(); rank++) {
-      order.set(rank, keys.get(order.get(rank)));
-    }
-    return order;
   }
 
   /** No key is a prefix of another, so two keys differ before either ends. */
-  private static int compareKeys(LongArray keys, long leftOffset, long rightOffset) {
+  private int compareKeys(int leftRank, int rightRank) {
+    long leftOffset = keyOffsets.get(leftRank);
+    long rightOffset = keyOffsets.get(rightRank);
     int order = 0;
     for (int i = 1; order == 0 && leftOffset != rightOffset; i++) {
       order = Long.compareUnsigned(keys.get(leftOffset + i), keys.get(rightOffset + i));

@@ -40,11 +40,10 @@ class InitCommandTest {
       delimiter = '|',
       textBlock =
           """
-          SELECT g, AVG(amount) AS x FROM t GROUP BY g | AVG
-          SELECT g, MAX(amount) AS x FROM t GROUP BY g | MAX
-          SELECT g, COUNT(DISTINCT amount) AS x FROM t GROUP BY g | DISTINCT
-          SELECT t.g, COUNT(*) AS x FROM t LEFT JOIN t u ON t.id = u.id GROUP BY 1 | LEFT JOIN
-          SELECT g, SUM(amount) AS x FROM t GROUP BY g HAVING SUM(amount) > 0 | HAVING
+          SELECT g, STDDEV(amount) AS x FROM t GROUP BY g | STDDEV
+          SELECT g, SUM(DISTINCT amount) AS x FROM t GROUP BY g | DISTINCT
+          SELECT t.g, COUNT(*) AS x FROM t NATURAL JOIN t u GROUP BY 1 | NATURAL JOIN
+          SELECT g, SUM(amount) AS x FROM t GROUP BY ROLLUP (g) | ROLLUP
           SELECT g, SUM(amount) AS x FROM t GROUP BY g LIMIT 5 | LIMIT
           SELECT g, SUM(amount) AS x FROM t WHERE random() > 0 GROUP BY g | random
           SELECT g, SUM(price) AS x FROM t GROUP BY g | price

@@ -97,9 +97,10 @@ final class CommandLineTest {
 
   @Test
   void refusedSchemaLeavesNothing() throws IOException {
-    String ddl = Files.readString(MARKETPLACE).replace("SUM(refund_cents)", "MAX(refund_cents)");
+    String ddl = Files.readString(MARKETPLACE).replace("SUM(refund_cents)", "STDDEV(refund_cents)");
     Path file = Files.writeString(directory.resolve("a.sql"), ddl);
-    runCommand("init", "--lake", directory.resolve("lake"), "--schema", file).requireError("MAX");
+    runCommand("init", "--lake", directory.resolve("lake"), "--schema", file)
+        .requireError("STDDEV");
     assertThat(directory.resolve("lake")).doesNotExist();
   }
 
