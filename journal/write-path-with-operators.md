@@ -45,7 +45,7 @@ standard workload's commits cost 3 ms and its events are visible in 35 ms. On th
 The first version waited only while earlier snapshots were invisible, which delays nothing. It was dropped: on three nodes each gets a request every 60 ms, and the views lag by about as much, so it would have combined none.
 
 A writer that waits for each acknowledgement gains nothing from an interval, and would be limited to 5 requests a second. A node cannot tell such writers from an independent stream without waiting, so it waits, and
-suspends the interval after three groups that did not grow in its second half. In a model of such writers they lose under 2% of their commits.
+suspends the interval after three groups that did not grow in its second half. In a model of ten minutes such writers lose under 2% of their commits. One writer with 5,000 events a request and one view, side by side on the busy machine, lost 13% in its first 20 s and 4% in the next.
 
 Each node has its own interval, so three make 15 commits a second. A common one would save more, but its larger steps would delay tiles for longer; it was not tried.
 
