@@ -4,7 +4,10 @@ import io.snaproll.common.ByteWriter;
 import io.snaproll.merge.SnapshotEvents.BucketEvents;
 import io.snaproll.merge.index.Overlay;
 import io.snaproll.schema.RowBatch;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -41,16 +44,22 @@ final class SnapshotMerge {
   private final List<SpilledEvents.Block> blocks;
   private final int firstOverlayOffset;
 
-  /** For each event of the snapshot, the overlay offset of the row that it stored, or 0. */
-  private final int[] rowOffsets;
+  /** The overlay offsets of the entries that the events have stored, in ascending order. */
+  private final IntArrayList entryOffsets;
 
-  private boolean hasReplacedOwnRow;
+  /** By event ordinal. */
+  private final BitSet storedEvents = new BitSet();
+
+  /** By index in {@link #entryOffsets}: the entries that a later event has replaced. */
+  private final BitSet replacedEntries = new BitSet();
+
   private Phase phase = Phase.STORING;
   private StoredValues storedValues;
   private @Nullable BucketEvents currentBatch;
   private int batchIndex;
   private int eventIndex;
   private int eventOrdinal;
+  private int addedEntryCount;
 
   SnapshotMerge(Context context, ViewProjector views, SnapshotEvents snapshot, int bucketId) {
     this.context = context;
@@ -66,7 +75,7 @@ final class SnapshotMerge {
     for (BucketEvents events : batches) {
       eventCount += events.keys().size();
     }
-    rowOffsets = new int[eventCount];
+    entryOffsets = new IntArrayList(eventCount);
   }
 
   /**
@@ -141,23 +150,24 @@ final class SnapshotMerge {
     if (oldValue != null) {
       // An equal row is replaced too: during an erasure, replicas differ on which rows are equal.
       if (oldOffset >= firstOverlayOffset) {
-        hasReplacedOwnRow = true;
+        replacedEntries.set(
+            Arrays.binarySearch(entryOffsets.elements(), 0, entryOffsets.size(), oldOffset));
       } else if (!RowCodec.isTombstone(oldValue)) {
         long keyHash = events.keys().getHash(eventIndex);
         views.appendChanges(codec.decode(oldValue, rows, rowIndex), 0, keyHash, true, chunks);
       }
     }
-    if (!rows.isDeleted(rowIndex)) {
-      rowOffsets[eventOrdinal] = overlay.getEndOffset();
-    }
+    storedEvents.set(eventOrdinal);
+    entryOffsets.add(overlay.getEndOffset());
     overlay.put(events.keys(), eventIndex, newValue);
   }
 
   private void addRow(BucketEvents events) {
-    int offset = rowOffsets[eventOrdinal];
-    if (offset != 0
-        && (!hasReplacedOwnRow || overlay.findOffset(events.keys(), eventIndex) == offset)) {
-      int rowIndex = events.rowIndexes().getInt(eventIndex);
+    if (!storedEvents.get(eventOrdinal) || replacedEntries.get(addedEntryCount++)) {
+      return;
+    }
+    int rowIndex = events.rowIndexes().getInt(eventIndex);
+    if (!events.rows().isDeleted(rowIndex)) {
       views.appendChanges(
           events.rows(), rowIndex, events.keys().getHash(eventIndex), false, chunks);
     }
