@@ -8,7 +8,7 @@ meant for the path from the request to the key buckets' output, with the storage
 
 ## Profile and roofline
 
-One node on the idle machine, in µs for each event. "Before" is at 77,000 events/s, the highest rate that passed. "After" is at 100,000, with a third of the cores idle, and lacks the last two
+One node on the idle machine, in µs for each event. "Before" is at 77,000 events/s, the highest rate that passed. "After" is at 100,000, with a third of the cores idle, and lacks the last three
 changes below. The operators, the apply and the shards' checkpoints were tuned between the two runs too. The bounds are estimates.
 
 | threads | work | bound | before | after |
@@ -36,6 +36,7 @@ No method of this path has over 2% of the node's time. The largest is the system
 | UUIDs converted 8 digits at a time | None that a profile shows: 0.9% and 0.8% of the node. The time is the cache miss on the text. |
 | A subscriber's records selected without reading the others; buffers of row changes sized in advance | 0.5% to 0.1%, and 3.5% to 3.1% of the node. |
 | zstd level -3 for the row changes of key buckets | On stored segments, 5.2 to 3.1 ns a byte, at 78% of the raw size instead of 71%. |
+| Replaced rows marked when they are replaced, instead of a second lookup of every row | That lookup was 0.4% of the node. Not timed alone. |
 
 ## The commit interval
 
