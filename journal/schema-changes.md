@@ -22,6 +22,8 @@ In the chosen design, a bucket adds its rows of part i at the end of step i's sn
 key's part is done. The result is ordinary change records. Change log, subscriptions, replicas, checkpoints and regeneration did
 not change, and a replay from snapshot 0 repeats the backfill. The price is a snapshot id for each step in every later manifest.
 
+[Backfills at the size of a whole history](bulk-backfill.md) replaced the fixed steps and their list.
+
 ## The cases that shaped it
 
 | case | decision |
