@@ -95,13 +95,18 @@ final class AggregationCompiler {
   }
 
   private String addOutputName(Output output) {
-    if (output.alias() != null) {
-      outputNames.add(output.alias());
-    } else if (output.expression() instanceof Name column) {
-      outputNames.add(compiler.scope.getDeclaredName(compiler.scope.resolveColumn(column)));
-    } else {
+    String name =
+        output.alias() != null
+            ? output.alias()
+            : output.expression().findDefaultName(this::getColumnName);
+    if (name == null) {
       throw new SchemaException(output.expression().getSource() + " needs a name; add AS name");
     }
-    return outputNames.getLast();
+    outputNames.add(name);
+    return name;
+  }
+
+  private String getColumnName(Expression column) {
+    return compiler.scope.getDeclaredName(compiler.scope.resolveColumn((Name) column));
   }
 }

@@ -193,6 +193,7 @@ final class ArrangementPool {
             output.shardDimensionIndex(),
             output.unitDimensionIndex(),
             output.rangeDimensionIndex(),
+            output.hasDuplicates(),
             output.isolatingDimensions()));
   }
 
@@ -310,7 +311,7 @@ final class ArrangementPool {
             .toList());
   }
 
-  private static boolean canOverflow(Expression expression) {
+  static boolean canOverflow(Expression expression) {
     return expression.contains(
         node ->
             node instanceof Call call

@@ -75,7 +75,8 @@ final class PlanBinder {
             output.shardDimensionIndex(),
             output.unitDimensionIndex(),
             output.rangeDimensionIndex(),
-            firstFlow.accumulatorCount() - 1);
+            firstFlow.accumulatorCount() - 1,
+            output.hasDuplicates());
     return new View(id, name, query, layout, true);
   }
 

@@ -8,6 +8,7 @@ import io.snaproll.schema.QuerySyntax.Output;
 import io.snaproll.schema.Relation.Aggregate;
 import io.snaproll.schema.Relation.Term;
 import io.snaproll.schema.ViewPlan.Field;
+import io.snaproll.schema.ViewPlan.JoinType;
 import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Call;
 import io.snaproll.schema.syntax.Expression.Name;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Binds the clauses of one SELECT to the rows of its FROM. One thread uses it, once. */
 final class SelectBinder {
@@ -64,6 +66,10 @@ final class SelectBinder {
   }
 
   Relation bindSelect() {
+    if (select.outputs().stream()
+        .anyMatch(output -> output.alias() == null && output.expression() instanceof Call)) {
+      terms.markUnportable(); // DuckDB names such an output by its text.
+    }
     filters.addAll(Expressions.splitConditions(names.resolveNames(select.filter())));
     return finishSelect(bindClauses(keys.isEmpty()));
   }
@@ -131,7 +137,7 @@ final class SelectBinder {
   }
 
   private Relation.Select bindClauses(boolean canBeEmpty) {
-    SubqueryBinder subqueries = openSubqueries(input, filters, UnaryOperator.identity());
+    SubqueryBinder subqueries = openSubqueries(addJoinKeys(), filters, UnaryOperator.identity());
     Expression filter = replaceInFilters(subqueries, filters);
     if (!isGrouped) {
       return createSelect(subqueries, filter, outputs);
@@ -149,11 +155,38 @@ final class SelectBinder {
     return createSelect(groupSubqueries, replaceInFilters(groupSubqueries, having), values);
   }
 
+  /**
+   * Subqueries are joined between FROM and WHERE, so the conditions of WHERE are repeated in FROM's
+   * inner join. Otherwise a recompute would store the cross product of tables joined by commas.
+   */
+  private Relation addJoinKeys() {
+    if (!(input instanceof Relation.Join join)
+        || join.type() != JoinType.INNER
+        || Stream.of(
+                filters,
+                outputs,
+                keys,
+                List.of(requireNonNullElse(select.having(), Expressions.TRUE)))
+            .flatMap(List::stream)
+            .noneMatch(SubqueryBinder::hasSubquery)) {
+      return input;
+    }
+    List<Expression> conditions =
+        Expressions.concat(
+            Expressions.splitConditions(join.condition().expression()),
+            listPlainConditions(filters));
+    Term condition =
+        terms.openRow(join.fields()).compileCondition(Expressions.combineConditions(conditions));
+    return new Relation.Join(JoinType.INNER, join.left(), join.right(), condition);
+  }
+
   private SubqueryBinder openSubqueries(
       Relation relation, List<Expression> conditions, UnaryOperator<Expression> rewriter) {
-    List<Expression> plainConditions =
-        conditions.stream().filter(condition -> !SubqueryBinder.hasSubquery(condition)).toList();
-    return new SubqueryBinder(relation, plainConditions, names, rewriter, queries);
+    return new SubqueryBinder(relation, listPlainConditions(conditions), names, rewriter, queries);
+  }
+
+  private static List<Expression> listPlainConditions(List<Expression> conditions) {
+    return conditions.stream().filter(condition -> !SubqueryBinder.hasSubquery(condition)).toList();
   }
 
   private static Expression replaceInFilters(SubqueryBinder subqueries, List<Expression> filters) {
@@ -202,10 +235,9 @@ final class SelectBinder {
       DdlLimits.checkOutputCount(outputs.size());
     } else {
       outputs.add(names.resolveNames(output.expression()));
-      outputNames.add(
-          requireNonNullElse(
-              output.alias(),
-              output.expression() instanceof Name name ? names.getEntry(name).name() : ""));
+      String defaultName =
+          output.expression().findDefaultName(column -> names.getEntry((Name) column).name());
+      outputNames.add(requireNonNullElse(output.alias(), requireNonNullElse(defaultName, "")));
     }
   }
 

@@ -42,6 +42,10 @@ final class TermCompiler {
     return isPortable;
   }
 
+  void markUnportable() {
+    isPortable = false;
+  }
+
   Row openRow(List<Field> fields) {
     return new Row(fields);
   }

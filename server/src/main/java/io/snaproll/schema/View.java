@@ -46,7 +46,8 @@ public final class View {
       int shardDimensionIndex,
       int unitDimensionIndex,
       int rangeDimensionIndex,
-      int errorCountIndex) {}
+      int errorCountIndex,
+      boolean hasDuplicates) {}
 
   private final int id;
   private final String name;
@@ -152,6 +153,14 @@ public final class View {
 
   public List<Measure> measures() {
     return query.aggregation().measures();
+  }
+
+  /**
+   * Returns whether the view may have equal rows. It then has no measure, and a cell stands for as
+   * many rows as accumulator 0 counts.
+   */
+  public boolean hasDuplicates() {
+    return layout.hasDuplicates();
   }
 
   /** Returns the number of sums kept for a group, including accumulator 0, the row count. */

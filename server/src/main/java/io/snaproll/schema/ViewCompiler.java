@@ -38,9 +38,6 @@ final class ViewCompiler {
     dimensions = aggregation.projection().columns();
     List<String> names = Lists.transform(dimensions, Column::name);
     ViewStatement.validateNames(names, outputs.outputNames, false);
-    if (aggregation.measures().isEmpty()) {
-      throw ViewPlanner.createNoMeasureError();
-    }
     validateGroups();
     Map<String, String> options = statement.header().options();
     shardDimensionIndex =
@@ -63,7 +60,7 @@ final class ViewCompiler {
         id,
         name,
         query,
-        new View.Layout(dimensions.size(), shardDimensionIndex, unitDimensionIndex, -1, -1),
+        new View.Layout(dimensions.size(), shardDimensionIndex, unitDimensionIndex, -1, -1, false),
         ddlVersion >= SchemaDefinition.GROUP_LIMIT_DDL_VERSION);
   }
 

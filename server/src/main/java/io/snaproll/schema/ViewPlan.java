@@ -70,6 +70,8 @@ public record ViewPlan(int version, List<Arrangement> arrangements, Output outpu
    * The cells of the shards. {@link View} explains the indexes.
    *
    * @param dimensions the declared ones, and then the hidden ones
+   * @param hasDuplicates whether a cell stands for as many equal rows as accumulator 0 counts,
+   *     instead of one; there is then no measure
    * @param isolatingDimensions those of which no two values share a row of any table
    */
   public record Output(
@@ -80,6 +82,7 @@ public record ViewPlan(int version, List<Arrangement> arrangements, Output outpu
       int shardDimensionIndex,
       int unitDimensionIndex,
       int rangeDimensionIndex,
+      boolean hasDuplicates,
       List<String> isolatingDimensions) {}
 
   /** A relation whose changes are weighted rows. Equal sources are one operator. */

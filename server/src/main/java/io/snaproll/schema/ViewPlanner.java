@@ -47,10 +47,6 @@ final class ViewPlanner {
     return new ViewPlanner(view, new FlowPlanner(pool, terms)).planOutput(tables);
   }
 
-  static SchemaException createNoMeasureError() {
-    return new SchemaException("a view needs at least one aggregate, such as COUNT(*)");
-  }
-
   private ViewPlan.Output planOutput(List<Table> tables) {
     for (int i = 0; i < select.values().size(); i++) {
       if (outputs.getField(i).name().isEmpty()) {
@@ -60,15 +56,13 @@ final class ViewPlanner {
     List<String> names = dimensions.stream().map(Field::name).toList();
     ViewStatement.validateNames(
         names, view.relation().fields().stream().map(Field::name).toList(), true);
-    if (outputs.measureIndexes().isEmpty()) {
-      throw createNoMeasureError();
-    }
     int shardIndex =
         Math.max(0, ViewStatement.resolveOption(view.options(), ViewStatement.SHARD_OPTION, names));
     int unitIndex = outputs.dimensionIndexes().indexOf(UnitLineage.resolveUnitColumn(view));
     List<Expression> dimensionSlots =
         outputs.dimensionIndexes().stream().<Expression>map(Slot::new).toList();
-    if (!Uniqueness.isUnique(view.relation(), dimensionSlots, List.of())) {
+    boolean hasDuplicates = !Uniqueness.isUnique(view.relation(), dimensionSlots, List.of());
+    if (hasDuplicates && !outputs.measureIndexes().isEmpty()) {
       throw new SchemaException(
           "two rows of the view can have the same dimensions "
               + names
@@ -77,7 +71,8 @@ final class ViewPlanner {
     if (names.isEmpty()) {
       dimensions.add(CONSTANT_KEY.field());
     }
-    List<Branch> branches = hasPlainAggregates() ? planAggregates(shardIndex) : planRows();
+    List<Branch> branches =
+        !hasDuplicates && hasPlainAggregates() ? planAggregates(shardIndex) : planRows();
     return new ViewPlan.Output(
         List.copyOf(dimensions),
         names.size(),
@@ -86,6 +81,7 @@ final class ViewPlanner {
         shardIndex,
         unitIndex,
         rangeDimensionIndex,
+        hasDuplicates,
         IntStream.range(0, names.size())
             .filter(
                 i ->

@@ -74,6 +74,8 @@ record ViewStatement(Header header, QuerySyntax query) {
             && !SubqueryBinder.hasSubquery(select.filter())
             && select.outputs().stream()
                 .noneMatch(out -> SubqueryBinder.hasSubquery(out.expression()))
+            && select.outputs().stream()
+                .anyMatch(output -> output.expression().contains(Expressions::isAggregate))
             && select.outputs().stream().allMatch(output -> isPlain(output.expression()))
         ? catalog.findTable(reference.name())
         : null;

@@ -132,7 +132,9 @@ final class Planner {
                         .streamResultExpressions()
                         .anyMatch(result -> result.contains(new Slot(column)::equals)));
     return new Pushdown(
-        view, new ShapeSpec.Columns(dimensions, measures, translateOrder(view)), conditions);
+        view,
+        new ShapeSpec.Columns(dimensions, measures, translateOrder(view), select.isGrouped()),
+        conditions);
   }
 
   private void checkGrouped(Expression expression, ViewRelation view) {

@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A SELECT whose names, aliases and ordinals have become expressions over the slots of its
@@ -207,7 +206,7 @@ record ResolvedSelect(
 
     /** As in PostgreSQL, a cast has its own name only if it passes on no other. */
     private String chooseName(Expression output) {
-      String name = findName(output);
+      String name = output.findDefaultName(column -> columns.get(((Slot) column).index()).name());
       if (name != null) {
         return name;
       }
@@ -215,17 +214,6 @@ record ResolvedSelect(
         return ExpressionCompiler.resolveType((TypeName) call.getOperand(1)).getInternalName();
       }
       return "?column?";
-    }
-
-    private @Nullable String findName(Expression output) {
-      if (!(output instanceof Call call)) {
-        return output instanceof Slot(int index) ? columns.get(index).name() : null;
-      }
-      return switch (call.operator()) {
-        case CAST -> findName(call.getOperand(0));
-
-        default -> call.operator().isFunction() ? call.operator().getFunctionName() : null;
-      };
     }
   }
 }

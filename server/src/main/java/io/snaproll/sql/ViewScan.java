@@ -102,7 +102,7 @@ final class ViewScan {
         relation.selectMeasures(
             column -> usage.readsColumn(column) || view().dimensions().isEmpty());
     ShapeSpec.Columns allDimensions =
-        new ShapeSpec.Columns(List.copyOf(dimensions), measures, List.of());
+        new ShapeSpec.Columns(List.copyOf(dimensions), measures, List.of(), true);
     QueryBuilder builder = builders.get();
     for (int dimension : allDimensions.groupBy()) {
       List<List<DimensionCondition>> alternatives = alternativesByDimension.get(dimension);
@@ -129,7 +129,9 @@ final class ViewScan {
       dimensions.add(0); // A result needs a column.
     }
     return builder
-        .build(new ShapeSpec.Columns(dimensions, measures, List.of()), Long.MAX_VALUE)
+        .build(
+            new ShapeSpec.Columns(dimensions, measures, List.of(), usage.acceptsCombinedRows()),
+            Long.MAX_VALUE)
         .toExport(options);
   }
 

@@ -84,6 +84,7 @@ final class PlanGenerator {
                   0,
                   -1,
                   -1,
+                  false,
                   List.of())));
     }
     return plans.toArray(ViewPlan[]::new);

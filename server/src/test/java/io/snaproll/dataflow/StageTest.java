@@ -187,6 +187,7 @@ class StageTest {
             0,
             -1,
             -1,
+            false,
             List.of()));
   }
 

@@ -178,6 +178,7 @@ public final class RuleViews {
             0,
             unitIndex,
             rangeIndex,
+            false,
             declared.stream().map(Dimension::name).toList()));
   }
 

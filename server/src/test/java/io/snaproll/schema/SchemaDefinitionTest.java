@@ -162,7 +162,7 @@ class SchemaDefinitionTest {
           SELECT k, SUM(TRY_CAST(v AS INT)) a FROM t GROUP BY 1 | TRY_CAST
           SELECT k, SUM(s) a FROM t GROUP BY 1 | s has type VARCHAR
           SELECT k, SUM(x) a FROM t GROUP BY 1 | column x does not exist
-          SELECT k, SUM(v) FROM t GROUP BY 1 | needs a name
+          SELECT k + 1, SUM(v) FROM t GROUP BY 1 | needs a name
           SELECT k, SUM(v) k FROM t GROUP BY 1 | name k is used twice
           SELECT k AS tag, SUM(v) a FROM t GROUP BY 1 | query parameter
           SELECT k, s, SUM(v) a FROM t GROUP BY 1 | s is missing from GROUP BY

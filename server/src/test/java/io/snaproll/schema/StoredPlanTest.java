@@ -55,7 +55,7 @@ class StoredPlanTest {
       "condition":["boolean true"],"pair_budget":0},"filter":["column 2","column 6",
       "call at_most 2 r.cents <= o.cents"],"columns":[["column 4"],["column 5"]],
       "addends":[["column 1"]]}],"shard_dimension_index":0,"unit_dimension_index":-1,
-      "range_dimension_index":-1,"isolating_dimensions":["seller_id","hour"]}}
+      "range_dimension_index":-1,"has_duplicates":false,"isolating_dimensions":["seller_id","hour"]}}
       """;
 
   @Test

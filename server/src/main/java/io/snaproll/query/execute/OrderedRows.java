@@ -33,17 +33,26 @@ public record OrderedRows(Rows rows, int[] order) {
       rows = new Rows(query, limits);
       rows.addRow(rows.addKey(new DimensionValue[0]), 0);
     }
-    if (exceedsJsonLimit(query, rows.size())) {
+    checkJsonLimit(query, rows.size());
+    OrderedRows result =
+        new OrderedRows(rows, new RowSorter(query.order()).sort(rows, query.limit(), limits));
+    // An export has no bound, so its reader repeats the rows.
+    return query.shape().repeatsRows() && !query.options().csv()
+        ? RepeatedRows.repeatAll(query, result)
+        : result;
+  }
+
+  static boolean exceedsJsonLimit(Query query, long rowCount) {
+    return !query.options().csv() && Math.min(rowCount, query.limit()) > MAX_JSON_ROW_COUNT;
+  }
+
+  static void checkJsonLimit(Query query, long rowCount) {
+    if (exceedsJsonLimit(query, rowCount)) {
       throw new RequestException(
           ErrorCode.UNPROCESSABLE,
           "the result has more than %d rows; use format=csv, a limit or a narrower filter"
               .formatted(MAX_JSON_ROW_COUNT));
     }
-    return new OrderedRows(rows, new RowSorter(query.order()).sort(rows, query.limit(), limits));
-  }
-
-  static boolean exceedsJsonLimit(Query query, int rowCount) {
-    return !query.options().csv() && Math.min(rowCount, query.limit()) > MAX_JSON_ROW_COUNT;
   }
 
   private static Rows combine(Query query, List<PartialResult> partials, WorkLimits limits) {

@@ -63,6 +63,7 @@ public final class PointQuery {
     int maxSeriesCount = QueryCost.computeMaxSeriesCount(query);
     boolean hasOneShardValue = filter.listsShardValues() && values.length == 1;
     if (query.options().csv()
+        || query.shape().repeatsRows()
         || (totals == null && !filter.listsShardValues())
         || (!hasOneShardValue && Math.max(1, values.length) > maxSeriesCount)) {
       return null;

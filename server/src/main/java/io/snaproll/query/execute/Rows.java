@@ -307,7 +307,11 @@ public final class Rows {
   }
 
   boolean hasLiveRows(int row) {
-    return sums.getValue(getSumIndex(row, 0)) > 0;
+    return countLiveRows(row) > 0;
+  }
+
+  long countLiveRows(int row) {
+    return sums.getValue(getSumIndex(row, 0));
   }
 
   boolean isNull(int row, ResultColumn column) {

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.snaproll.query.execute.OrderedRows;
 import io.snaproll.query.execute.PartialResult;
+import io.snaproll.query.execute.RepeatedRows;
 import io.snaproll.query.execute.ResultRows;
 import io.snaproll.query.execute.RowSource;
 import io.snaproll.query.execute.Rows;
@@ -92,7 +93,7 @@ public final class QueryResult {
 
   /** Returns the batches of an export, each valid until the next, and then null. */
   public Supplier<@Nullable ResultRows> openBatches() {
-    RowSource source = stream != null ? stream : new ArrayDeque<>(List.of(getOrderedRows()))::poll;
+    RowSource source = openSource();
     return () -> {
       OrderedRows batch = source.readBatch();
       return batch == null ? null : new ResultRows(query, batch.rows(), batch.order());
@@ -177,9 +178,13 @@ public final class QueryResult {
 
   /** Returns a writer that is positioned before the header row, for a query with format=csv. */
   public CsvWriter createCsvWriter() {
-    return new CsvWriter(
-        query,
-        stream == null ? getOrderedRows() : OrderedRows.of(new Rows(query, WorkLimits.NONE)),
-        stream);
+    return stream == null && !query.shape().repeatsRows()
+        ? new CsvWriter(query, getOrderedRows(), null)
+        : new CsvWriter(query, OrderedRows.of(new Rows(query, WorkLimits.NONE)), openSource());
+  }
+
+  private RowSource openSource() {
+    RowSource source = stream != null ? stream : new ArrayDeque<>(List.of(getOrderedRows()))::poll;
+    return query.shape().repeatsRows() ? new RepeatedRows(source) : source;
   }
 }

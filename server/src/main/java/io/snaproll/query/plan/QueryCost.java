@@ -20,7 +20,9 @@ public final class QueryCost {
 
   /** Judges by the text alone, which does not tell the number of units. */
   static boolean isScan(Query query) {
-    return query.options().csv() || estimateSeriesCount(query) > computeMaxSeriesCount(query);
+    return query.options().csv()
+        || query.shape().repeatsRows()
+        || estimateSeriesCount(query) > computeMaxSeriesCount(query);
   }
 
   /** Returns the number of series up to which a query is not a scan. */

@@ -19,6 +19,7 @@ import tools.jackson.core.io.JsonStringEncoder;
  * @param keyDimensions the {@code group_by} dimensions other than the time, which form a row's key
  * @param keyPositions for each stored dimension of the view, its index in {@code keyDimensions} or
  *     -1
+ * @param repeatsRows whether each row occurs as often as its accumulator 0 counts
  * @param jsonHeader the JSON that precedes the first row
  * @param parameterText the parameters as the start of a URL query string
  */
@@ -28,6 +29,7 @@ public record ResultShape(
     int[] keyDimensions,
     int[] keyPositions,
     RowOrder order,
+    boolean repeatsRows,
     byte[] jsonHeader,
     String parameterText) {
   /**
@@ -47,12 +49,17 @@ public record ResultShape(
               "group_by", "", "without a measure the result has no column");
         }
         yield create(
-            columns, groupBy, measures, parseOrderBy(columns, groupBy, measures, orderByText));
+            columns,
+            groupBy,
+            measures,
+            parseOrderBy(columns, groupBy, measures, orderByText),
+            groupByText != null);
       }
       case ShapeSpec.Columns(
               List<Integer> groupBy,
               List<Integer> measures,
-              List<ShapeSpec.Order> orderBy) ->
+              List<ShapeSpec.Order> orderBy,
+              boolean isGrouped) ->
           create(
               columns,
               groupBy.stream().map(columns::getColumn).toList(),
@@ -62,7 +69,8 @@ public record ResultShape(
                       order ->
                           new RowOrder.Key(
                               columns.getColumn(order.columnIndex()), order.descending()))
-                  .toList());
+                  .toList(),
+              isGrouped);
     };
   }
 
@@ -79,7 +87,9 @@ public record ResultShape(
       ViewColumns columns,
       List<ResultColumn> groupBy,
       List<ResultColumn> measures,
-      List<RowOrder.Key> orderBy) {
+      List<RowOrder.Key> orderBy,
+      boolean isGrouped) {
+    boolean repeatsRows = !isGrouped && columns.view().hasDuplicates();
     RowLayout layout = RowLayout.of(columns.view(), groupBy, measures);
     int[] keyDimensions =
         groupBy.stream()
@@ -97,17 +107,19 @@ public record ResultShape(
         keyDimensions,
         keyPositions,
         new RowOrder(orderBy, groupBy),
+        repeatsRows,
         formatJsonHeader(List.of(layout.columns())),
-        formatParameters(groupBy, orderBy)
+        (repeatsRows ? "?measures=" : "?group_by=" + ResultColumn.joinNames(groupBy))
+            + formatOrder(orderBy)
             + (measures.equals(columns.measures())
                 ? ""
                 : "&measures=" + ResultColumn.joinNames(measures)));
   }
 
-  private static String formatParameters(List<ResultColumn> groupBy, List<RowOrder.Key> orderBy) {
+  private static String formatOrder(List<RowOrder.Key> orderBy) {
     StringJoiner order = new StringJoiner(",", "&order_by=", "").setEmptyValue("");
     orderBy.forEach(key -> order.add((key.descending() ? "-" : "") + key.column().name()));
-    return "?group_by=" + ResultColumn.joinNames(groupBy) + order;
+    return order.toString();
   }
 
   private static byte[] formatJsonHeader(List<ResultColumn> columns) {

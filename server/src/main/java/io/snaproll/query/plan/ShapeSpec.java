@@ -11,9 +11,11 @@ public sealed interface ShapeSpec {
 
   /**
    * Each list has distinct columns, which are numbered through the dimensions and then the
-   * measures.
+   * measures. Unless {@code isGrouped}, {@code groupBy} has every dimension, and a view's equal
+   * rows stay apart.
    */
-  record Columns(List<Integer> groupBy, List<Integer> measures, List<Order> orderBy)
+  record Columns(
+      List<Integer> groupBy, List<Integer> measures, List<Order> orderBy, boolean isGrouped)
       implements ShapeSpec {}
 
   /** One of the measures or a column of the grouping; NULL is last in either direction. */

@@ -130,6 +130,25 @@ public sealed interface Expression {
     };
   }
 
+  /**
+   * Returns the name that PostgreSQL gives an output without an alias, if it is that of a column or
+   * a function. {@code columnNamer} names a {@link Name} or a {@link Slot}.
+   */
+  default @Nullable String findDefaultName(Function<Expression, String> columnNamer) {
+    if (!(this instanceof Call call)) {
+      return this instanceof Name || this instanceof Slot ? columnNamer.apply(this) : null;
+    }
+    return switch (call.operator) {
+      case CAST, FILTER -> call.getOperand(0).findDefaultName(columnNamer);
+      case CASE -> call.operands.getLast().findDefaultName(columnNamer);
+      case COUNT_DISTINCT -> "count";
+      case AT_TIME_ZONE -> "timezone";
+      case EXTRACT, EXISTS -> call.operator.getFunctionName();
+      case STRPOS -> Ascii.toLowerCase(call.source.charAt(0)) == 'p' ? "position" : "strpos";
+      default -> call.operator.isFunction() ? call.operator.getFunctionName() : null;
+    };
+  }
+
   default boolean isCallOf(Operator operator) {
     return this instanceof Call call && call.operator == operator;
   }

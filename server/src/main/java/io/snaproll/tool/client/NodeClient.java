@@ -229,14 +229,19 @@ public final class NodeClient {
 
   /**
    * Writes a view at one snapshot to {@code target} as CSV. {@code filters} is appended to the
-   * query string. Returns only if the file is whole.
+   * query string, and {@code groupBy} is null for the view's own rows. Returns only if the file is
+   * whole.
    */
   public void downloadRollup(
-      String viewName, List<String> groupBy, long snapshotId, String filters, Path target)
+      String viewName, @Nullable List<String> groupBy, long snapshotId, String filters, Path target)
       throws IOException, InterruptedException {
     String path =
-        "/v1/rollups/%s?snapshot=%d&format=csv&group_by=%s%s"
-            .formatted(viewName, snapshotId, String.join(",", groupBy), filters);
+        "/v1/rollups/%s?snapshot=%d&format=csv%s%s"
+            .formatted(
+                viewName,
+                snapshotId,
+                groupBy == null ? "" : "&group_by=" + String.join(",", groupBy),
+                filters);
     BodyHandler<String> handler =
         head ->
             head.statusCode() == 200

@@ -66,7 +66,11 @@ final class AnswerComparator {
     return new Comparison(
         groupCount,
         database.countRows("SELECT DISTINCT " + group + " FROM _differences"),
-        describeDifferences(view, group, formatStruct(measureNames), maxListedCount));
+        describeDifferences(
+            view,
+            group,
+            measureNames.isEmpty() ? "'a row'" : formatStruct(measureNames),
+            maxListedCount));
   }
 
   private static String formatHasValue(Measure measure) {

@@ -60,7 +60,9 @@ final class AnswerDownloads implements AutoCloseable {
     for (View view : views) {
       for (Grouping grouping : Grouping.listGroupings(view)) {
         Path file = directory.resolve("answer-" + answers.size() + ".csv");
-        List<String> names = grouping.dimensions().stream().map(Column::name).toList();
+        // With group_by, equal rows would be one.
+        List<String> names =
+            view.hasDuplicates() ? null : grouping.dimensions().stream().map(Column::name).toList();
         String measures =
             grouping.measures().equals(view.measures())
                 ? ""

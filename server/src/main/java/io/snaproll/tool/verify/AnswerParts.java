@@ -76,7 +76,7 @@ final class AnswerParts {
     groupQuery =
         "SELECT %s %s FROM _groups"
             .formatted(
-                dimensions.equals(view.dimensions()) ? "" : "DISTINCT",
+                dimensions.equals(view.dimensions()) && !view.hasDuplicates() ? "" : "DISTINCT",
                 dimensions.isEmpty() ? "true" : joinList(dimensions, c -> quoteName(c.name())));
   }
 

@@ -59,7 +59,7 @@ final class DeclaredShape {
   /** Returns whether the view's results for parts of one table add up to its result. */
   boolean isAdditive() {
     List<Measure> sums = listMeasures(EnumSet.of(Aggregate.Function.COUNT, Aggregate.Function.SUM));
-    if (!canRegroup() || !sums.equals(view.measures())) {
+    if (!canRegroup() || sums.isEmpty() || !sums.equals(view.measures())) {
       return false;
     }
     Relation input = source.inputs().getFirst();
