@@ -59,7 +59,7 @@ final class JoinChain {
     return Expressions.concat(rewriteValues(conditions), scalarFilters);
   }
 
-  private static boolean isScalar(Relation relation) {
+  static boolean isScalar(Relation relation) {
     return FlatSelect.flatten(relation).base() instanceof Relation.Group group
         && group.keys().isEmpty();
   }

@@ -51,13 +51,33 @@ final class JoinPlanner {
   static List<Branch> planJoin(
       FlowPlanner planner, Relation.Join join, List<Expression> filters, List<Expression> values) {
     if (join.type() != JoinType.INNER) {
-      return new JoinPlanner(planner, join, 1).planBranches(filters, values);
+      return new JoinPlanner(planner, removePadding(join, filters), 1)
+          .planBranches(filters, values);
     }
     JoinGraph graph = new JoinGraph(join);
-    List<Expression> conditions = Expressions.concat(graph.conditions, filters);
+    List<Expression> conditions =
+        ImpliedConditions.addInputFilters(graph, Expressions.concat(graph.conditions, filters));
+    FilteredLookup lookup = FilteredLookup.findLookup(graph, join.fields(), conditions);
+    if (lookup != null) {
+      FlatSelect rest = lookup.rewriteJoin(planner.terms, conditions, values);
+      return planJoin(planner, (Relation.Join) rest.base(), rest.filters(), rest.values());
+    }
     JoinChain chain = new JoinChain(graph, join.fields(), conditions);
     return new JoinPlanner(planner, chain.getJoin(), graph.inputs.size() - 1)
         .planBranches(chain.rewriteConditions(conditions), chain.rewriteValues(values));
+  }
+
+  /**
+   * Makes a left join an inner one if no padded row passes {@code filters}, so that they can be
+   * keys or filters of its right side. It keeps its position, which for a subquery is the last.
+   */
+  private static Relation.Join removePadding(Relation.Join join, List<Expression> filters) {
+    JoinGraph graph = JoinGraph.ofSides(join);
+    return join.type() == JoinType.LEFT
+            && filters.stream()
+                .anyMatch(filter -> ImpliedConditions.rejectsNulls(graph, filter, RIGHT_MASK))
+        ? new Relation.Join(JoinType.INNER, join.left(), join.right(), join.condition())
+        : join;
   }
 
   /** Returns the left and the right value, if {@code condition} equates values of the two sides. */
@@ -153,7 +173,7 @@ final class JoinPlanner {
     return !isLeftUnique;
   }
 
-  private static boolean hasGroups(Relation relation) {
+  static boolean hasGroups(Relation relation) {
     return relation instanceof Relation.Group
         || relation.inputs().stream().anyMatch(JoinPlanner::hasGroups);
   }

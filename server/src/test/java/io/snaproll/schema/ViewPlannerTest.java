@@ -171,6 +171,76 @@ class ViewPlannerTest {
   }
 
   @Test
+  void filtersEachTableThatEveryAlternativeRestricts() {
+    String query =
+        "SELECT seller_id, COUNT(*) AS n FROM orders o JOIN refunds r USING (order_id) WHERE %s"
+            + " GROUP BY 1";
+
+    assertThat(
+            formatPlan(
+                query.formatted("(currency = 'USD' AND fee > 1) OR (email = 'a' AND fee > 2)")))
+        .contains("scan orders where ((currency = 'USD') OR (email = 'a'))")
+        .contains("scan refunds where ((fee > 1) OR (fee > 2))");
+    assertThat(formatPlan(query.formatted("(currency = 'USD' AND fee * 9 > 1) OR fee > 2")))
+        .contains("scan orders\n", "scan refunds\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          inner | r.fee > 1
+          inner | r.cents + 1 = o.cents
+          inner | r.fee IS NOT NULL
+          inner | r.fee NOT IN (1, 2)
+          left  | r.fee IS NULL
+          left  | r.fee > 1 OR o.cents > 1
+          left  | COALESCE(r.fee, 2) > 1
+          left  | r.fee IS DISTINCT FROM 1
+          left  | o.cents IN (r.cents, 1)
+          left  | o.cents NOT BETWEEN r.cents AND 5
+          """)
+  void makesALeftJoinInnerIfNoPaddedRowPasses(String expectedType, String condition) {
+    assertThat(
+            formatPlan(
+                "SELECT seller_id, COUNT(*) AS n FROM orders o LEFT JOIN refunds r USING (order_id) WHERE %s GROUP BY 1"
+                    .formatted(condition)))
+        .contains(expectedType + " join");
+  }
+
+  @Test
+  void joinsAFilteredLookupToItsParentFirst() {
+    assertThat(
+            formatPlan(
+                """
+                SELECT seller_id, COUNT(*) AS n FROM items i, orders o, products p
+                WHERE i.order_id = o.order_id AND p.product_id = o.seller_id AND category = 'toys'
+                GROUP BY 1
+                """))
+        .isEqualTo(
+            """
+            Rows 1, stage 1
+              scan orders
+                key: seller_id
+                columns: order_id
+            Rows 2, stage 1
+              scan products where (category = 'toys')
+                key: product_id
+            Rows 3, stage 2
+              scan items
+                key: order_id
+            Rows 4, stage 2
+              inner join of 1 and 2
+                key: #1
+                columns: #0
+            Cells
+              inner join of 3 and 4
+                key: #2
+            """);
+  }
+
+  @Test
   void storesATableOnceForViewsWithDifferentFilters() {
     String query =
         "SELECT %s, COUNT(*) AS n FROM refunds r JOIN orders o USING (order_id) WHERE %s GROUP BY"
@@ -257,6 +327,47 @@ class ViewPlannerTest {
     assertThat(view.measures()).map(Measure::rule).containsExactly(expectedRule);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false | SELECT order_id, cents FROM orders
+          true  | SELECT seller_id, cents FROM orders
+          false | SELECT DISTINCT seller_id, cents FROM orders
+          false | SELECT seller_id FROM orders GROUP BY 1
+          true  | SELECT seller_id FROM orders GROUP BY 1, email
+          false | SELECT refund_id, seller_id FROM refunds JOIN orders USING (order_id)
+          true  | SELECT order_id, fee FROM orders LEFT JOIN refunds USING (order_id)
+          true  | SELECT order_id FROM orders UNION ALL SELECT order_id FROM orders
+          """)
+  void findsWhetherAViewWithoutAMeasureHasDuplicates(boolean hasDuplicates, String query) {
+    View view = compileView(query);
+
+    assertThat(view.measures()).isEmpty();
+    assertThat(view.hasDuplicates()).isEqualTo(hasDuplicates);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          order_time, count | order_time::date, COUNT(*) FILTER (WHERE cents > 0)
+          date_trunc, sum   | date_trunc('day', order_time), SUM(cents)
+          extract, count    | EXTRACT(year FROM order_time), COUNT(DISTINCT email)
+          position, max     | POSITION('@' IN email), MAX(cents)::bigint
+          email, round      | CASE WHEN cents > 0 THEN 'a' ELSE email END, ROUND(AVG(cents))
+          """)
+  void namesAnOutputAsPostgresDoes(String expectedNames, String outputs) {
+    View view = compileView("SELECT %s FROM orders GROUP BY 1".formatted(outputs));
+
+    assertThat(view.dimensions().getFirst().name() + ", " + view.measures().getFirst().name())
+        .isEqualTo(expectedNames);
+    assertThat(view.declaration().isPortable()).isFalse();
+  }
+
   @Test
   void doesNotAddATotalThatAJoinRepeats() {
     View view =
@@ -311,13 +422,13 @@ class ViewPlannerTest {
           SELECT seller_id, MAX(SUM(cents)) m FROM orders GROUP BY 1                          | outside any other
           SELECT seller_id, SUM(DISTINCT cents) m FROM orders GROUP BY 1                      | DISTINCT in a function other than COUNT
           SELECT seller_id, SUM(cents) / COUNT(*) * 2 m FROM orders GROUP BY 1                | has no exact decimal value
-          SELECT seller_id, MAX(cents) FROM orders GROUP BY 1                                 | output 2 needs a name
+          SELECT seller_id, MAX(cents) + 1 FROM orders GROUP BY 1                             | output 2 needs a name
           SELECT seller_id, email, MAX(cents) m FROM orders GROUP BY 1                        | email is missing from GROUP BY
           SELECT seller_id, MAX(cents) m FROM orders GROUP BY 1, email                        | can have the same dimensions
           SELECT seller_id AS measures, MAX(cents) m FROM orders GROUP BY 1                   | name of a query parameter
           SELECT seller_id, MAX(cents) m FROM orders GROUP BY 1 ORDER BY 2                    | ORDER BY is not supported
           SELECT seller_id, MAX(cents) m FROM orders GROUP BY ROLLUP (seller_id)              | ROLLUP is not supported
-          SELECT order_id, cents FROM orders                                                  | at least one aggregate
+          SELECT seller_id, SUM(cents), SUM(version) FROM orders GROUP BY 1                   | name sum is used twice
           SELECT COUNT(*) m FROM orders HAVING COUNT(*) > 1                                   | not supported in a view without GROUP BY
           SELECT COUNT(*) + 1 m FROM orders                                                   | not supported without GROUP BY
           SELECT n, COUNT(*) m FROM (SELECT COUNT(*) n FROM orders) t GROUP BY 1              | only in an inner join
