@@ -551,6 +551,25 @@ paths:
         "200": { $ref: "#/components/responses/Schema" }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/plans/{view}:
+    get:
+      operationId: getPlan
+      summary: Returns the plan of a view as text, whose form may change in any release.
+      parameters:
+        - { name: view, in: path, required: true, schema: { type: string }, example: seller_daily_revenue }
+      responses:
+        "200":
+          description: The lines of the plan.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [lines]
+                additionalProperties: false
+                properties:
+                  lines: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/status:
     get:
       operationId: getStatus

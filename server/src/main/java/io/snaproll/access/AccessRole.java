@@ -1,5 +1,6 @@
 package io.snaproll.access;
 
+import static io.snaproll.access.Permission.EXPLAIN;
 import static io.snaproll.access.Permission.LIST_TAGS;
 import static io.snaproll.access.Permission.PIN;
 import static io.snaproll.access.Permission.QUERY;
@@ -16,7 +17,7 @@ import java.util.Set;
 public enum AccessRole {
   ADMIN(EnumSet.allOf(Permission.class)),
   WRITER(EnumSet.of(WRITE_EVENTS, READ_STATUS)),
-  ANALYST(EnumSet.of(QUERY, READ_ROWS, PIN, LIST_TAGS, READ_STATUS, READ_METRICS)),
+  ANALYST(EnumSet.of(QUERY, READ_ROWS, EXPLAIN, PIN, LIST_TAGS, READ_STATUS, READ_METRICS)),
   SELLER(EnumSet.of(QUERY, PIN));
 
   @SuppressWarnings("ImmutableEnumChecker") // Never modified.

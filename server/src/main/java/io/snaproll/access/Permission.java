@@ -4,6 +4,7 @@ package io.snaproll.access;
 public enum Permission {
   QUERY("query views"),
   READ_ROWS("read the rows of tables"),
+  EXPLAIN("read the plans of views"),
   PIN("pin snapshots"),
   WRITE_EVENTS("write events"),
   LIST_TAGS("list tags"),

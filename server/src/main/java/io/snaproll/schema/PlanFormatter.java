@@ -61,6 +61,11 @@ final class PlanFormatter {
     return formatter.lines;
   }
 
+  /** For a view that has no stored plan. */
+  static List<String> formatSummedTable(Table table) {
+    return List.of("Cells", "  scan " + table.name());
+  }
+
   private void addFlow(ViewPlan.Flow flow, int keyColumnCount) {
     Table table =
         flow.source() instanceof ViewPlan.Scan(int tableId)

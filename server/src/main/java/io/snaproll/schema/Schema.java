@@ -148,6 +148,17 @@ public final class Schema {
     return views().stream().filter(view -> view.id() == viewId).findFirst();
   }
 
+  /**
+   * Returns the lines of the plan of one of {@link #views}. They name columns and conditions that
+   * the view's rows lack, so no seller may get them. It blocks for a thread of its own.
+   */
+  public List<String> explainView(View view) {
+    ViewPlan plan = declaredViews.get(views().indexOf(view)).findPlan();
+    return plan == null
+        ? PlanFormatter.formatSummedTable(view.tables().getFirst())
+        : CompilerThread.runCompiler(() -> PlanFormatter.formatPlan(plan, declaredTables));
+  }
+
   public List<View> viewsOf(Table table) {
     return getViews().byTableId().get(table.id());
   }

@@ -70,6 +70,11 @@ public final class Prepared {
       }
       case Statement.Show(String name) ->
           columns.add(new ResultColumn(Setting.formatLabel(name), SqlType.TEXT));
+      case Statement.Explain(String viewName) -> {
+        List<String> lines = catalog.schema().explainView(catalog.getRelation(viewName).view());
+        columns.add(new ResultColumn("QUERY PLAN", SqlType.TEXT));
+        return new Prepared(new Statement.PlanText(lines), catalog, null, types, columns);
+      }
       default -> {}
     }
     return new Prepared(statement, catalog, null, types, columns);

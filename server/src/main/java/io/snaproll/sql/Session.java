@@ -189,7 +189,8 @@ public final class Session {
       timer = null;
     }
     return switch (statement) {
-      case Statement.Deferred _ -> throw new IllegalArgumentException("statement is not prepared");
+      case Statement.Deferred _, Statement.Explain _ ->
+          throw new IllegalArgumentException("statement is not prepared");
       // PostgreSQL analyzes the query of a COPY at each execution.
       case Statement.Read _ ->
           select(prepared, parameters, isBinary, prepared.isCopy() ? getZone() : parseZone);
@@ -205,6 +206,12 @@ public final class Session {
           callSetConfig(calls, prepared, parameters);
       case Statement.Show(String name) ->
           completedFuture(createRowResult("SHOW", List.of(showSetting(Setting.getByName(name)))));
+      case Statement.PlanText(List<String> lines) -> {
+        caller.checkPermission(Permission.EXPLAIN);
+        List<@Nullable Object[]> rows = new ArrayList<>();
+        lines.forEach(line -> rows.add(new Object[] {Values.ofText(line)}));
+        yield completedFuture(new Result("EXPLAIN", RowSet.of(rows)));
+      }
       case Statement.Deallocate(String name) -> {
         listener.deallocate(name);
         yield complete(name == null ? "DEALLOCATE ALL" : "DEALLOCATE");

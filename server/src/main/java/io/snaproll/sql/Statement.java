@@ -56,6 +56,11 @@ sealed interface Statement {
 
   record Show(String name) implements Statement {}
 
+  /** EXPLAIN MATERIALIZED VIEW. Once it is prepared, it is a {@link PlanText}. */
+  record Explain(String viewName) implements Statement {}
+
+  record PlanText(List<String> lines) implements Statement {}
+
   /** Closes a prepared statement, or all if {@code name} is null. */
   record Deallocate(@Nullable String name) implements Statement {}
 

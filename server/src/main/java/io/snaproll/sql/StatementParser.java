@@ -242,6 +242,9 @@ final class StatementParser {
     if (tokens.accept("show")) {
       return new Statement.Show(parseSettingName());
     }
+    if (tokens.acceptAll("explain", "materialized", "view")) {
+      return new Statement.Explain(tokens.readName());
+    }
     if (tokens.accept("deallocate")) {
       tokens.accept("prepare");
       return new Statement.Deallocate(tokens.accept("all") ? null : tokens.readName());

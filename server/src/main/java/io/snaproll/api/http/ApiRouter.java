@@ -6,6 +6,7 @@ import static io.netty.handler.codec.http.HttpMethod.HEAD;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 import static io.snaproll.access.Permission.ADMINISTER;
+import static io.snaproll.access.Permission.EXPLAIN;
 import static io.snaproll.access.Permission.LIST_TAGS;
 import static io.snaproll.access.Permission.PIN;
 import static io.snaproll.access.Permission.QUERY;
@@ -206,6 +207,7 @@ public final class ApiRouter {
                 readCurrent((request, _) -> schemas.getSchema(request.context().get()))),
             new Route(
                 POST, "/v1/schema", ADMINISTER, (request, _) -> schemas.changeSchema(request)),
+            new Route(GET, "/v1/plans/*", EXPLAIN, afterSync(schemas::getPlan)),
             new Route(
                 PUT, "/v1/nodes/*/drain", ADMINISTER, afterSync((_, id) -> drains.startDrain(id))),
             new Route(

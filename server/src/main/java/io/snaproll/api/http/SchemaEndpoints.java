@@ -18,6 +18,7 @@ import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.schema.SchemaException;
 import io.snaproll.schema.Table;
+import io.snaproll.schema.ValueText;
 import io.snaproll.schema.View;
 import io.snaproll.tool.verify.Recompute;
 import java.io.File;
@@ -32,7 +33,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** {@code GET} and {@code POST /v1/schema}. Any node serves them. */
+/** {@code GET} and {@code POST /v1/schema}, and the plans of views. Any node serves them. */
 final class SchemaEndpoints {
   /** Above the largest of the platforms' libraries. */
   private static final long DUCKDB_LIBRARY_BYTES = 112L << 20;
@@ -68,6 +69,8 @@ final class SchemaEndpoints {
 
   record ChangeBody(int version, long snapshotId, String ddl) {}
 
+  record PlanBody(List<String> lines) {}
+
   private final Cluster cluster;
 
   /** Compiles a change and runs its views in DuckDB. */
@@ -82,6 +85,26 @@ final class SchemaEndpoints {
 
   ApiResponse getSchema(WorkLimits limits) {
     return describeSchema(List.of(), limits);
+  }
+
+  CompletableFuture<ApiResponse> getPlan(ApiRequest request, String viewName) {
+    Schema schema = cluster.lake().schema();
+    View view =
+        schema
+            .findView(viewName)
+            .orElseThrow(
+                () ->
+                    new RequestException(
+                        ErrorCode.NOT_FOUND,
+                        "view=%s does not exist".formatted(ValueText.quote(viewName))));
+    WorkLimits limits = request.context().get();
+    return CompletableFuture.supplyAsync(
+        () -> {
+          List<String> lines = schema.explainView(view);
+          long textBytes = 2 * lines.stream().mapToLong(String::length).sum();
+          return ApiResponse.ofUnboundedJson(new PlanBody(lines), textBytes, limits);
+        },
+        executor);
   }
 
   CompletableFuture<ApiResponse> changeSchema(ApiRequest request) {

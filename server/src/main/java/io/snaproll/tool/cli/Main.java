@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
       LoadCommand.class,
       StatusCommand.class,
       SchemaCommand.class,
+      ExplainCommand.class,
       SourceCommand.class,
       DrainCommand.class,
       ReplicasCommand.class,

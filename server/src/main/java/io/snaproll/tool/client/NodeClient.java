@@ -12,6 +12,7 @@ import io.snaproll.common.Json;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -172,6 +173,12 @@ public final class NodeClient {
 
   public SchemaState fetchSchema() throws IOException, InterruptedException {
     return callJson("GET", "/v1/schema", Map.of(), SchemaState.class);
+  }
+
+  public List<String> fetchPlan(String viewName) throws IOException, InterruptedException {
+    record Plan(List<String> lines) {}
+    return callJson("GET", "/v1/plans/" + URLEncoder.encode(viewName, UTF_8), Map.of(), Plan.class)
+        .lines();
   }
 
   public SchemaState changeSchema(int baseVersion, String ddl)
