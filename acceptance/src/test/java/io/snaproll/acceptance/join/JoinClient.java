@@ -36,6 +36,8 @@ final class JoinClient {
   private final JoinHistory history;
   private final AtomicLong sessionSnapshotId = new AtomicLong();
 
+  private volatile boolean allowsOverflows;
+
   JoinClient(Cluster cluster, JoinHistory history) {
     this.cluster = cluster;
     this.history = history;
@@ -59,6 +61,19 @@ final class JoinClient {
     Map<String, ?> body = Map.of("base_version", Fixtures.fetchSchemaVersion(admin), "ddl", ddl);
     return admin.sendWithRetries(
         "POST", "/v1/schema", JsonMapper.shared().writeValueAsString(body));
+  }
+
+  /** While it is true, a read at a given snapshot may be refused for an overflow. */
+  void setAllowsOverflows(boolean allowsOverflows) {
+    this.allowsOverflows = allowsOverflows;
+  }
+
+  boolean allowsOverflows() {
+    return allowsOverflows;
+  }
+
+  private boolean isAllowedOverflow(Response response) {
+    return allowsOverflows && response.status() == 409 && response.body().contains("view_overflow");
   }
 
   long commitEvents(List<Event> events) {
@@ -93,7 +108,7 @@ final class JoinClient {
 
   void readSnapshot(Query query, long snapshotId) {
     Response response = requestRows(query, "snapshot=" + snapshotId);
-    if (!query.isRefusable() || response.status() != 400) {
+    if (!isAllowedOverflow(response) && !(query.isRefusable() && response.status() == 400)) {
       assertThat(response.status()).as("%s: %s", query, response).isEqualTo(200);
       assertThat(response.getSnapshotId()).isEqualTo(snapshotId);
     }
@@ -105,7 +120,9 @@ final class JoinClient {
         JsonMapper.shared().writeValueAsString(Map.of("query", sql, "snapshot", snapshotId));
     Response response =
         recordAnswer(new Query("/v1/sql", view.addDefinition(sql)), "POST", "/v1/sql", body);
-    assertThat(response.status()).as("%s%s: %s", view.formatDdl(), sql, response).isEqualTo(200);
+    if (!isAllowedOverflow(response)) {
+      assertThat(response.status()).as("%s%s: %s", view.formatDdl(), sql, response).isEqualTo(200);
+    }
   }
 
   /** Returns the answer's snapshot id; {@code selector} is the parameter that chooses it. */
@@ -150,6 +167,9 @@ final class JoinClient {
             .sendJson("GET", "/v1/rollups/" + view.name() + "?limit=1", "", ATTEMPT_TIMEOUT);
     if (Response.isRetryable(response.status())) {
       return false;
+    }
+    if (isAllowedOverflow(response)) {
+      return true;
     }
     assertThat(response.status()).as("%s%s", view.formatDdl(), response).isEqualTo(200);
     sessionSnapshotId.accumulateAndGet(response.getSnapshotId(), Math::max);

@@ -40,7 +40,7 @@ class JoinVerifyTest {
     List<View> views = new ArrayList<>(Shop.VIEWS);
     List<RandomView> randomViews = new ArrayList<>();
     while (randomViews.size() < Integer.getInteger("snaproll.join.spark.views", 8)) {
-      randomViews.add(new RandomView(random, tables, randomViews, "v" + randomViews.size()));
+      randomViews.add(new RandomView(random, tables, randomViews, "v" + randomViews.size(), false));
       views.add(randomViews.getLast().getView());
     }
     tables.addAll(Shop.TABLES);

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
 
-/** Draws expressions that never overflow, and that mean the same in PostgreSQL. */
+/** Draws expressions that mean the same in PostgreSQL, and that ingestion never refuses. */
 final class RandomExpressions {
   private static final List<String> DATE_FIELDS =
       List.of("year", "isoyear", "quarter", "month", "week", "day", "doy", "dow", "isodow");
@@ -30,9 +30,15 @@ final class RandomExpressions {
 
   private final Random random;
   private final List<Value> columns;
+  private final boolean mayOverflow;
 
   /** {@code columns} include an integer. */
   RandomExpressions(Random random, List<Value> columns) {
+    this(random, columns, false);
+  }
+
+  RandomExpressions(Random random, List<Value> columns, boolean mayOverflow) {
+    this.mayOverflow = mayOverflow;
     this.random = random;
     this.columns = columns;
   }
@@ -54,8 +60,11 @@ final class RandomExpressions {
     return drawItem(random, keys.isEmpty() ? columns : keys);
   }
 
-  /** Returns an integer of at most six digits. */
+  /** Returns an integer of at most six digits, unless the view {@link #mayOverflow}. */
   Value drawSmallInteger() {
+    if (mayOverflow && random.nextInt(3) == 0) {
+      return drawLargeInteger();
+    }
     String left = drawValue(ColumnType::isIntegral).sql();
     String right = drawColumn(ColumnType::isIntegral).sql();
     String template =
@@ -67,6 +76,15 @@ final class RandomExpressions {
                 "(%s)::BIGINT %% 1000 * (%s::BIGINT %% 100)",
                 "(%s)::BIGINT %% 1000 - COALESCE(%s::BIGINT %% 1000, 7)"));
     return new Value("(" + template.formatted(left, right) + ")", ColumnType.TOTAL);
+  }
+
+  /** Ingestion cannot check the product of two inputs, and PostgreSQL computes it exactly. */
+  private Value drawLargeInteger() {
+    String left = drawColumn(ColumnType::isIntegral).sql();
+    String right = drawColumn(ColumnType::isIntegral).sql();
+    boolean readsTwoInputs = (left + right).matches("a(\\d)\\.\\w+a(?!\\1)\\d\\.\\w+");
+    return new Value(
+        readsTwoInputs ? "(%s/*!::numeric*/ * %s)".formatted(left, right) : left, ColumnType.TOTAL);
   }
 
   /** Returns a number whose sums fit 64 bits. */

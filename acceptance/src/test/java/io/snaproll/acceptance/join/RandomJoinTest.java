@@ -28,6 +28,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Compares every snapshot of random views over random tables with PostgreSQL. {@code
  * -Dsnaproll.join.seeds=1..100} runs more seeds. A seed fixes the schema, the cluster and the
  * events, but not the timing. With an even seed nodes fail, and with a multiple of 3 a key is hot.
+ * In every fourth from 1, views may overflow: an answer is then exact or refused, and the refusals
+ * end when the rows are deleted.
  */
 class RandomJoinTest {
   private static final int REQUEST_COUNT = 40;
@@ -50,12 +52,13 @@ class RandomJoinTest {
   void everySnapshotEqualsPostgres(long seed) throws SQLException {
     // The first draws of adjacent seeds are correlated.
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+    boolean mayOverflow = seed % 4 == 1;
     List<Table> tables = RandomTables.drawTables(random, seed % 3 == 0);
     List<RandomView> views = new ArrayList<>();
     int viewCount =
         Integer.getInteger("snaproll.join.views", drawItem(random, List.of(0, 4, 8, 8)));
     while (views.size() < viewCount) {
-      views.add(new RandomView(random, tables, views, "initial_" + views.size()));
+      views.add(new RandomView(random, tables, views, "initial_" + views.size(), mayOverflow));
     }
     JoinHistory history = new JoinHistory(tables);
     Cluster cluster =
@@ -66,7 +69,9 @@ class RandomJoinTest {
     Launcher.Result verification;
     try (cluster) {
       Runnable fault = seed % 2 == 0 ? () -> injectFault(random, cluster) : () -> {};
-      runRequests(random, new JoinClient(cluster, history), tables, views, fault);
+      JoinClient client = new JoinClient(cluster, history);
+      client.setAllowsOverflows(mayOverflow);
+      runRequests(random, client, tables, views, fault);
       cluster.waitUntilReady();
       verification = cluster.runVerify();
       cluster.requireRunning();
@@ -126,7 +131,9 @@ class RandomJoinTest {
       }
       while (!pendingViews.isEmpty() && client.isReadable(pendingViews.getFirst().getView())) {
         readyViews.add(pendingViews.removeFirst());
-        client.readLatest(readyViews.getLast().getView().selectAllGroups());
+        if (!client.allowsOverflows()) {
+          client.readLatest(readyViews.getLast().getView().selectAllGroups());
+        }
       }
       if (index == 20) {
         Table table = drawItem(random, tables);
@@ -143,6 +150,12 @@ class RandomJoinTest {
         fault.run();
       }
       snapshotIds.forEach(snapshotId -> readViews(random, client, readyViews, snapshotId));
+    }
+    if (client.allowsOverflows()) {
+      List<Event> deletes =
+          tables.stream().flatMap(table -> events.drawAllDeletes(table).stream()).toList();
+      client.setAllowsOverflows(false);
+      readViews(random, client, readyViews, client.commitEvents(deletes));
     }
   }
 
@@ -167,7 +180,9 @@ class RandomJoinTest {
       }
     }
     for (int count = random.nextInt(1, 3); count > 0; count--) {
-      views.add(new RandomView(random, tables, views, namePrefix + "_" + count));
+      views.add(
+          new RandomView(
+              random, tables, views, namePrefix + "_" + count, client.allowsOverflows()));
       pendingViews.add(views.getLast());
       ddl.append(views.getLast().getView().formatDdl());
     }

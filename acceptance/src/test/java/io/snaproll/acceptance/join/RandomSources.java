@@ -23,9 +23,11 @@ final class RandomSources {
   private final Random random;
   private final List<Table> tables;
   private final List<Source> views;
+  private final boolean mayOverflow;
   private final Map<Source, String> definitionsByCte = new LinkedHashMap<>();
 
-  RandomSources(Random random, List<Table> tables, List<Source> views) {
+  RandomSources(Random random, List<Table> tables, List<Source> views, boolean mayOverflow) {
+    this.mayOverflow = mayOverflow;
     this.random = random;
     this.tables = tables;
     this.views =
@@ -77,7 +79,7 @@ final class RandomSources {
   /** A subquery groups by keys, so that it can be joined; a view groups by anything. */
   GroupedSelect drawGroupedSelect(int depth, boolean isView) {
     RandomFrom from = new RandomFrom(random, this, depth, isView);
-    RandomExpressions expressions = new RandomExpressions(random, from.listColumns());
+    RandomExpressions expressions = new RandomExpressions(random, from.listColumns(), mayOverflow);
     RandomAggregates aggregates = new RandomAggregates(random, expressions);
     Set<Value> dimensions = new LinkedHashSet<>();
     boolean hasGroups = !isView || random.nextInt(10) > 0;

@@ -22,13 +22,19 @@ final class RandomView {
   private final int shardIndex;
   private final View view;
 
-  /** It may read {@code earlierViews}. */
-  RandomView(Random random, List<Table> tables, List<RandomView> earlierViews, String name) {
+  /** It may read {@code earlierViews}. If it {@code mayOverflow}, its reads may get 409. */
+  RandomView(
+      Random random,
+      List<Table> tables,
+      List<RandomView> earlierViews,
+      String name,
+      boolean mayOverflow) {
     RandomSources sources =
         new RandomSources(
             random,
             tables,
-            earlierViews.stream().map(other -> other.select.toSource(other.view.name())).toList());
+            earlierViews.stream().map(other -> other.select.toSource(other.view.name())).toList(),
+            mayOverflow);
     GroupedSelect drawn;
     do {
       drawn = sources.drawGroupedSelect(drawItem(random, List.of(0, 1, 1, 2)), true);
