@@ -33,6 +33,15 @@ class JoinErasureTest extends ShopContract {
           List.of("region"),
           List.of("refund_count"));
 
+  /** The value decides only whether two rows are one, in a view that another view reads. */
+  private static final String INDIRECT_DDL =
+      """
+      CREATE MATERIALIZED VIEW buyers AS SELECT seller_id, COUNT(*) AS buyer_count
+      FROM (SELECT DISTINCT seller_id, email FROM orders) b GROUP BY 1;
+      CREATE MATERIALIZED VIEW region_buyers AS SELECT region, MAX(buyer_count) AS buyer_count
+      FROM buyers JOIN sellers USING (seller_id) GROUP BY 1;
+      """;
+
   @Test
   void valueLeavesEveryObjectAndDisk() {
     try (Cluster cluster =
@@ -40,6 +49,7 @@ class JoinErasureTest extends ShopContract {
       JoinClient client = new JoinClient(cluster, history);
       ApiClient admin = cluster.getClient(0);
       Path lake = cluster.getLakeDirectory();
+      client.applyDdl(INDIRECT_DDL);
       client.applyDdl(EMAIL_VIEW.formatDdl());
       try (ShopLoad load = new ShopLoad(client)) {
         client.waitUntilReadable(EMAIL_VIEW);
@@ -57,6 +67,8 @@ class JoinErasureTest extends ShopContract {
         // Node 2 misses the drop, and returns with the value on its disk.
         cluster.getNode(2).killProcess();
         client.applyDdl("DROP MATERIALIZED VIEW by_email");
+        assertProblem(startErasure(admin), 400, "buyers");
+        client.applyDdl("DROP MATERIALIZED VIEW region_buyers; DROP MATERIALIZED VIEW buyers");
         waitUntil("the erasure is accepted", () -> startErasure(admin).status() == 200);
         waitUntil("the indexes are rewritten", () -> !fetchPhase(admin).equals("key_index"));
         cluster.getNode(2).startProcess();

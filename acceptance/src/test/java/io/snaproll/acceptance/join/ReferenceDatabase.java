@@ -41,6 +41,8 @@ final class ReferenceDatabase implements AutoCloseable {
                 .formatted(server.getActivePort(), name));
     executeSql("SET TIME ZONE 'UTC'; SET jit = off; SET enable_nestloop = off");
     executeSql("SET work_mem = '64MB'; SET max_parallel_workers_per_gather = 0");
+    // PostgreSQL 18.6 can lose a condition when it reorders outer joins.
+    executeSql("SET join_collapse_limit = 1");
     for (Table table : tables) {
       executeSql(
           "CREATE UNLOGGED TABLE %s (_row_id BIGINT PRIMARY KEY, version BIGINT, %s)"
