@@ -91,6 +91,7 @@ final class RelationTranslator {
       case Relation.Union union ->
           union.inputs().stream()
               .map(input -> translateRows(input, indexes))
+              .map(rows -> selectColumns(rows, indexes, RelationTranslator::getColumn))
               .reduce(Dataset::union)
               .orElseThrow();
     };
@@ -131,8 +132,8 @@ final class RelationTranslator {
             rightIndexes,
             i -> getColumn(i - leftCount));
     Column condition = translateTerm(join.condition(), left.crossJoin(right).schema());
-    return selectColumns(
-        left.join(right, condition, join.type().name()), indexes, RelationTranslator::getColumn);
+    // A projection between inner joins would keep Spark from ordering them by their keys.
+    return left.join(right, condition, join.type().name());
   }
 
   private Dataset<Row> translateGroup(Relation.Group group, Collection<Integer> indexes) {

@@ -5,6 +5,7 @@ import static io.snaproll.tool.verify.Sql.quoteName;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Maps;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.Formula;
 import io.snaproll.schema.Relation;
@@ -16,11 +17,15 @@ import io.snaproll.tool.verify.TableSql.Stage;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,10 +74,12 @@ final class RelationSql {
             joinList(
                 indexes,
                 i -> "_root.c%d AS %s".formatted(i, quoteName(relation.columns().get(i).name()))),
-            formatRows(relation, indexes));
+            formatRows(relation, indexes, List.of()));
   }
 
-  private String formatRows(Relation relation, Collection<Integer> indexes) {
+  /** The result may lack the rows that fail one of {@code conditions}, which the caller tests. */
+  private String formatRows(
+      Relation relation, Collection<Integer> indexes, List<Condition> conditions) {
     return switch (relation) {
       case Relation.TableRows rows ->
           "SELECT %s FROM %s AS _table"
@@ -80,30 +87,46 @@ final class RelationSql {
                   formatOutputs(
                       indexes, i -> "_table." + quoteName(rows.table().columns().get(i).name())),
                   tableNames.apply(rows.table()));
-      case Relation.Select select -> formatSelect(select, indexes);
-      case Relation.Join join -> formatJoin(join, indexes);
+      case Relation.Select select -> formatSelect(select, indexes, conditions);
+      case Relation.Join join -> formatJoin(join, indexes, conditions);
       case Relation.Group group -> addStage(formatGroup(group, indexes));
       case Relation.Union union ->
           union.inputs().stream()
-              .map(input -> "(" + formatRows(input, indexes) + ")")
+              .map(input -> "(" + formatRows(input, indexes, conditions) + ")")
               .collect(joining(" UNION ALL "));
     };
   }
 
-  private String formatSelect(Relation.Select select, Collection<Integer> indexes) {
+  private String formatSelect(
+      Relation.Select select, Collection<Integer> indexes, List<Condition> conditions) {
     Input input = new Input("_input", select.input());
+    input.addConditions(Condition.split(select.filter().formula()), i -> i);
+    input.addConditions(
+        conditions,
+        i ->
+            select.values().get(i).formula() instanceof Formula.ColumnValue column
+                ? column.parseIndex()
+                : -1);
     FormulaSql formulas = new FormulaSql(input::formatColumn);
     String outputs = formatOutputs(indexes, i -> formatValue(formulas, select.values().get(i)));
     String filter = formulas.format(select.filter().formula());
-    String query = "SELECT %s FROM %s WHERE %s".formatted(outputs, input.formatItem(), filter);
-    // The keys of inner joins may be in this filter.
-    return select.input() instanceof Relation.Join ? addStage(query) : query;
+    return "SELECT %s FROM %s WHERE %s".formatted(outputs, input.formatItem(), filter);
   }
 
-  private String formatJoin(Relation.Join join, Collection<Integer> indexes) {
+  private String formatJoin(
+      Relation.Join join, Collection<Integer> indexes, List<Condition> conditions) {
     Input left = new Input("_left", join.left());
     Input right = new Input("_right", join.right());
     int leftCount = join.left().columns().size();
+    List<Condition> ownConditions = Condition.split(join.condition().formula());
+    if (join.type() != JoinType.FULL) {
+      left.addConditions(conditions, i -> i < leftCount ? i : -1);
+      right.addConditions(ownConditions, i -> i - leftCount);
+    }
+    if (join.type() == JoinType.INNER) {
+      left.addConditions(ownConditions, i -> i < leftCount ? i : -1);
+      right.addConditions(conditions, i -> i - leftCount);
+    }
     IntFunction<String> columns =
         i -> i < leftCount ? left.formatColumn(i) : right.formatColumn(i - leftCount);
     String outputs = formatOutputs(indexes, columns);
@@ -113,8 +136,8 @@ final class RelationSql {
           .formatted(outputs, left.formatItem(), join.type(), right.formatItem(), condition);
     }
     // DuckDB runs an outer join as nested loops unless each condition compares the two sides.
-    String leftRows = createStage(left.formatQuery()) + " AS _left";
-    String rightRows = createStage(right.formatQuery()) + " AS _right";
+    String leftRows = createStage(left.formatFilteredQuery()) + " AS _left";
+    String rightRows = createStage(right.formatFilteredQuery()) + " AS _right";
     String pairs =
         createStage(
             "SELECT %s, _left.rowid AS _left_id, _right.rowid AS _right_id FROM %s JOIN %s ON %s"
@@ -150,8 +173,14 @@ final class RelationSql {
                     i < keyCount
                         ? "_values.c" + i
                         : formatAggregate(group.aggregates().get(i - keyCount), "_values.c" + i)),
-            group.input() instanceof Relation.Join ? addStage(rows) : rows,
+            hasJoin(group.input()) ? addStage(rows) : rows,
             keyCount == 0 ? "()" : joinList(keyIndexes, i -> "_values.c" + i));
+  }
+
+  private static boolean hasJoin(Relation relation) {
+    return relation instanceof Relation.Join
+        || (!(relation instanceof Relation.Group)
+            && relation.inputs().stream().anyMatch(RelationSql::hasJoin));
   }
 
   private static String formatAggregate(Aggregate aggregate, String value) {
@@ -191,11 +220,25 @@ final class RelationSql {
     return name;
   }
 
+  /** {@code indexes} maps each column of {@code formula} to one of the relation that it tests. */
+  private record Condition(Formula formula, Map<Integer, Integer> indexes) {
+    static List<Condition> split(Formula formula) {
+      if (formula instanceof Formula.Infix infix && infix.symbol().equals("AND")) {
+        return infix.operands().stream().flatMap(operand -> split(operand).stream()).toList();
+      }
+      Map<Integer, Integer> indexes = new HashMap<>();
+      var _ = new FormulaSql(i -> String.valueOf(indexes.put(i, i))).format(formula);
+      return List.of(new Condition(formula, indexes));
+    }
+  }
+
   /** An item of FROM, which has the columns that were formatted before it. */
   private final class Input {
     private final String alias;
     private final Relation relation;
     private final Set<Integer> readIndexes = new TreeSet<>();
+
+    private final List<Condition> conditions = new ArrayList<>();
 
     Input(String alias, Relation relation) {
       this.alias = alias;
@@ -207,12 +250,30 @@ final class RelationSql {
       return alias + ".c" + columnIndex;
     }
 
-    String formatItem() {
-      return "(%s) AS %s".formatted(formatQuery(), alias);
+    /** Takes those all of whose columns {@code mapping} gives an index that is not negative. */
+    void addConditions(List<Condition> candidates, IntUnaryOperator mapping) {
+      for (Condition candidate : candidates) {
+        Map<Integer, Integer> indexes =
+            Map.copyOf(Maps.transformValues(candidate.indexes(), mapping::applyAsInt));
+        if (indexes.values().stream().allMatch(index -> index >= 0)) {
+          conditions.add(new Condition(candidate.formula(), indexes));
+        }
+      }
     }
 
-    String formatQuery() {
-      return formatRows(relation, readIndexes);
+    /** A stage must not be a cross product whose keys are tested only in a later stage. */
+    String formatFilteredQuery() {
+      StringJoiner filter = new StringJoiner(" AND ").add("true");
+      for (Condition condition : hasJoin(relation) ? conditions : List.<Condition>of()) {
+        filter.add(
+            new FormulaSql(i -> formatColumn(requireNonNull(condition.indexes().get(i))))
+                .format(condition.formula()));
+      }
+      return "FROM %s WHERE %s".formatted(formatItem(), filter);
+    }
+
+    String formatItem() {
+      return "(%s) AS %s".formatted(formatRows(relation, readIndexes, conditions), alias);
     }
   }
 }

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The declared text and its translation each give a view's documented rows. */
 class RelationRecomputeTest {
@@ -82,6 +83,27 @@ class RelationRecomputeTest {
                 + " GROUP BY 1"));
     assertThat(log.toString()).contains("in stages", "quadratic");
     assertThat(listGroups()).containsExactly("-,2", "1,1", "2,1", "3,2", "4,0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a, b WHERE a.id = b.id AND NOT EXISTS (SELECT 1 FROM b c WHERE c.k = a.k AND c.y > b.id)",
+        "a, b WHERE a.id = b.id AND a.v >= (SELECT COUNT(*) FROM b c WHERE c.id = a.id)",
+        "a CROSS JOIN b LEFT JOIN b c ON c.id = a.k WHERE a.id = b.id",
+        "(SELECT a.id p, b.id q FROM a, b) s LEFT JOIN b c ON c.id = p WHERE p = q"
+      })
+  void storesNoCrossProduct(String from, @TempDir Path directory) throws IOException {
+    database.limitMemory(256, directory);
+    database.execute(
+        """
+        SET max_temp_directory_size = '1MB';
+        DELETE FROM _rows_0; INSERT INTO _rows_0 SELECT range, 1, range, 0 FROM range(50000);
+        DELETE FROM _rows_1; INSERT INTO _rows_1 SELECT range, 1, range, 0 FROM range(50000);
+        """);
+    View view = compileView("SELECT COUNT(*) n FROM " + from);
+    recompute.evaluateRelation(view, view.relation());
+    assertThat(listGroups()).containsExactly("50000");
   }
 
   @Test
