@@ -39,8 +39,8 @@ class JoinAccessTest extends ShopContract {
               + " ON r.refund_id = o.email GROUP BY 1",
           "SELECT o.seller_id, SUM(t.n) AS n FROM orders o JOIN (SELECT currency, COUNT(*) AS n"
               + " FROM orders GROUP BY 1) t USING (currency) GROUP BY 1",
-          "SELECT o.seller_id, COUNT(*) AS n FROM orders o WHERE NOT EXISTS (SELECT 1 FROM refunds r"
-              + " WHERE r.reason = o.email) GROUP BY 1",
+          "SELECT o.seller_id, COUNT(*) AS n FROM orders o WHERE NOT EXISTS (SELECT 1 FROM refunds"
+              + " r WHERE r.reason = o.email) GROUP BY 1",
           "SELECT seller_id, SUM(cents) AS n FROM (SELECT seller_id, 1 AS cents FROM orders"
               + " UNION ALL SELECT 3, amount_cents FROM refunds) u GROUP BY 1",
           "SELECT r.amount_cents AS seller_id, o.email, COUNT(*) AS n FROM refunds r JOIN orders o"
