@@ -34,6 +34,7 @@ final class JoinClient {
 
   private final Cluster cluster;
   private final JoinHistory history;
+  private final AtomicLong overflowCount = new AtomicLong();
   private final AtomicLong sessionSnapshotId = new AtomicLong();
 
   private volatile boolean allowsOverflows;
@@ -68,12 +69,19 @@ final class JoinClient {
     this.allowsOverflows = allowsOverflows;
   }
 
+  long getOverflowCount() {
+    return overflowCount.get();
+  }
+
   boolean allowsOverflows() {
     return allowsOverflows;
   }
 
   private boolean isAllowedOverflow(Response response) {
-    return allowsOverflows && response.status() == 409 && response.body().contains("view_overflow");
+    boolean isAllowed =
+        allowsOverflows && response.status() == 409 && response.body().contains("view_overflow");
+    overflowCount.addAndGet(isAllowed ? 1 : 0);
+    return isAllowed;
   }
 
   long commitEvents(List<Event> events) {

@@ -49,8 +49,8 @@ class JoinErasureTest extends ShopContract {
       JoinClient client = new JoinClient(cluster, history);
       ApiClient admin = cluster.getClient(0);
       Path lake = cluster.getLakeDirectory();
-      client.applyDdl(INDIRECT_DDL);
       client.applyDdl(EMAIL_VIEW.formatDdl());
+      client.applyDdl(INDIRECT_DDL);
       try (ShopLoad load = new ShopLoad(client)) {
         client.waitUntilReadable(EMAIL_VIEW);
         client.commitEvents(createRefundedOrder());
@@ -67,7 +67,9 @@ class JoinErasureTest extends ShopContract {
         // Node 2 misses the drop, and returns with the value on its disk.
         cluster.getNode(2).killProcess();
         client.applyDdl("DROP MATERIALIZED VIEW by_email");
-        assertProblem(startErasure(admin), 400, "buyers");
+        waitUntil(
+            "only an indirect reader is named",
+            () -> startErasure(admin).requireStatus(400).body().contains("view buyers"));
         client.applyDdl("DROP MATERIALIZED VIEW region_buyers; DROP MATERIALIZED VIEW buyers");
         waitUntil("the erasure is accepted", () -> startErasure(admin).status() == 200);
         waitUntil("the indexes are rewritten", () -> !fetchPhase(admin).equals("key_index"));

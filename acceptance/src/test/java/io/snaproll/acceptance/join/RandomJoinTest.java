@@ -42,7 +42,12 @@ class RandomJoinTest {
   }
 
   static LongStream listSeeds() {
-    String[] bounds = System.getProperty("snaproll.join.seeds", "1..3").split("\\.\\.", -1);
+    String range = System.getProperty("snaproll.join.seeds");
+    if (range == null) {
+      // Seed 3 has millions of rows in its answers.
+      return LongStream.of(1, 2, 6);
+    }
+    String[] bounds = range.split("\\.\\.", -1);
     return LongStream.rangeClosed(
         Long.parseLong(bounds[0]), Long.parseLong(bounds[bounds.length - 1]));
   }
@@ -72,6 +77,7 @@ class RandomJoinTest {
       JoinClient client = new JoinClient(cluster, history);
       client.setAllowsOverflows(mayOverflow);
       runRequests(random, client, tables, views, fault);
+      System.out.printf("seed=%d overflowCount=%d%n", seed, client.getOverflowCount());
       cluster.waitUntilReady();
       verification = cluster.runVerify();
       cluster.requireRunning();
