@@ -8,6 +8,7 @@ import com.google.common.io.Resources;
 import io.snaproll.acceptance.tpch.TpchRows.Table;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +32,21 @@ import tools.jackson.databind.json.JsonMapper;
 final class TpchDatabase implements AutoCloseable {
   /** DuckDB's averages and quotients are floating point. A view rounds them to these scales. */
   private static final Map<String, Integer> QUOTIENT_SCALES =
-      Map.of("q1", 8, "q8", 10, "q14", 12, "q17", 8);
+      Map.of(
+          "avg_qty",
+          8,
+          "avg_price",
+          8,
+          "avg_disc",
+          8,
+          "mkt_share",
+          10,
+          "promo_revenue",
+          12,
+          "avg_yearly",
+          8);
+
+  private static final MathContext DOUBLE_DIGITS = new MathContext(14);
 
   private final Random random;
   private final TpchRows rows;
@@ -106,7 +121,7 @@ final class TpchDatabase implements AutoCloseable {
     return names;
   }
 
-  /** Returns the rows of a view, whose numbers have no trailing zeros. */
+  /** Returns the rows of a view, with the numbers of {@link #formatNumber}. */
   List<List<String>> queryRows(String viewName) throws SQLException {
     List<List<String>> result = new ArrayList<>();
     try (Statement statement = connection.createStatement();
@@ -114,7 +129,9 @@ final class TpchDatabase implements AutoCloseable {
       while (cursor.next()) {
         List<String> row = new ArrayList<>();
         while (row.size() < cursor.getMetaData().getColumnCount()) {
-          row.add(formatValue(viewName, cursor.getObject(row.size() + 1)));
+          int column = row.size() + 1;
+          row.add(
+              formatValue(cursor.getMetaData().getColumnLabel(column), cursor.getObject(column)));
         }
         result.add(row);
       }
@@ -122,17 +139,20 @@ final class TpchDatabase implements AutoCloseable {
     return result;
   }
 
-  static String formatNumber(BigDecimal number) {
-    return number.stripTrailingZeros().toPlainString();
+  /** Drops trailing zeros, and the digits of a quotient that floating point lacks. */
+  static String formatNumber(String columnName, BigDecimal number) {
+    Integer scale = QUOTIENT_SCALES.get(columnName);
+    return (scale == null
+            ? number
+            : number.setScale(scale, RoundingMode.HALF_UP).round(DOUBLE_DIGITS))
+        .stripTrailingZeros()
+        .toPlainString();
   }
 
-  private static String formatValue(String viewName, Object value) {
-    if (value instanceof Double quotient) {
-      return formatNumber(
-          BigDecimal.valueOf(quotient)
-              .setScale(QUOTIENT_SCALES.get(viewName), RoundingMode.HALF_UP));
-    }
-    return value instanceof BigDecimal number ? formatNumber(number) : String.valueOf(value);
+  private static String formatValue(String columnName, Object value) {
+    return value instanceof Number
+        ? formatNumber(columnName, new BigDecimal(value.toString()))
+        : String.valueOf(value);
   }
 
   private String formatEvent(Table table, List<String> names, List<Object> row, boolean isDelete) {

@@ -108,13 +108,17 @@ class TpchTest {
     return response
         .getField("rows")
         .valueStream()
-        .map(row -> indexes.stream().map(index -> formatValue(row.get(index))).toList())
+        .map(
+            row ->
+                indexes.stream()
+                    .map(index -> formatValue(names.get(index), row.get(index)))
+                    .toList())
         .toList();
   }
 
-  private static String formatValue(JsonNode value) {
+  private static String formatValue(String columnName, JsonNode value) {
     return value.isNumber()
-        ? TpchDatabase.formatNumber(value.decimalValue())
+        ? TpchDatabase.formatNumber(columnName, value.decimalValue())
         : value.asString("null");
   }
 }
