@@ -6,6 +6,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "explain", description = "Prints what a view stores and computes.")
+@SuppressWarnings("NullAway.Init")
 final class ExplainCommand extends BaseCommand {
   @Mixin private final UrlOption urlOption = new UrlOption();
 
