@@ -107,7 +107,7 @@ public final class Cluster {
 
   /** {@code store} underlies the store of this node's lake. */
   public void shareSentinels(BoundStore store) {
-    new SentinelRelay(transport, relayLinks).start(store, peers, self, this::isLeader);
+    new SentinelRelay(transport, relayLinks).start(store, peers, self, this::state);
   }
 
   /** Hands over the leadership, and asks the other nodes to stop reading from this one. */

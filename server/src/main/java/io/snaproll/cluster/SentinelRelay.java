@@ -1,17 +1,20 @@
 package io.snaproll.cluster;
 
+import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member;
 import io.snaproll.store.BoundStore;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
- * Passes the leader's sentinels to the core and down the relays, so that the cluster pays for one
- * write a second instead of one for each node. A node that receives none writes its own; see {@link
- * BoundStore}. Only a peer that shares the store can announce one. Thread-safe.
+ * Passes the leader's sentinels to the core and down the relays, so that a node notices a clone
+ * that has its own last sentinel; see {@link BoundStore#requireSentinel}. A leader ignores the
+ * announcements of a predecessor, which may run on a clone, and its next one replaces them on the
+ * other nodes. Only an admitted peer can announce a sentinel. Thread-safe.
  */
 final class SentinelRelay {
-  record SentinelWritten(String key) implements Message {}
+  /** The writer of {@code key} led as of {@code snapshotId}. */
+  record SentinelWritten(String key, long snapshotId) implements Message {}
 
   private final Transport transport;
   private final RelayLinks links;
@@ -21,26 +24,32 @@ final class SentinelRelay {
     this.links = links;
   }
 
-  void start(BoundStore store, Peers peers, Member self, BooleanSupplier isLeader) {
+  void start(BoundStore store, Peers peers, Member self, Supplier<LakeState> stateSupplier) {
     transport.register(
         SentinelWritten.class,
         Runnable::run,
         (_, message) -> {
-          if (store.adoptSentinel(message.key())) {
-            sendKey(links.listSubscribers(), message.key());
+          LakeState state = stateSupplier.get();
+          boolean isFromPredecessor =
+              self.equals(state.getLeader()) && message.snapshotId() <= state.getLatest().id();
+          if (!isFromPredecessor && store.requireSentinel(message.key())) {
+            sendToAll(links.listSubscribers(), message);
           }
         });
     store.setSentinelListener(
         key -> {
-          if (isLeader.getAsBoolean()) {
-            sendKey(
-                peers.listCoreMembers().stream().filter(peer -> !peer.equals(self)).toList(), key);
-            sendKey(links.listSubscribers(), key);
+          LakeState state = stateSupplier.get();
+          if (self.equals(state.getLeader())) {
+            SentinelWritten message = new SentinelWritten(key, state.getLatest().id());
+            sendToAll(
+                peers.listCoreMembers().stream().filter(peer -> !peer.equals(self)).toList(),
+                message);
+            sendToAll(links.listSubscribers(), message);
           }
         });
   }
 
-  private void sendKey(List<Member> recipients, String key) {
-    recipients.forEach(recipient -> transport.send(recipient, new SentinelWritten(key)));
+  private void sendToAll(List<Member> recipients, SentinelWritten message) {
+    recipients.forEach(recipient -> transport.send(recipient, message));
   }
 }

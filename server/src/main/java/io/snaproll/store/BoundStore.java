@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Two things identify the store. Its {@linkplain ObjectStore#readFingerprint fingerprint}
  * differs in a copy that is made object by object, however current that is. A clone of the volume
- * keeps the fingerprint, but lacks the newest of the {@link Sentinels}, which this process or a
- * peer replaces every second.
+ * keeps the fingerprint, but lacks the newest of the {@link Sentinels}, which this process replaces
+ * every second.
  *
  * <p>A write, a listing, a missing object or a read of the last marker counts only if a check that
  * began after its request was routed finds both. The commit log reads the last marker after each
@@ -40,9 +40,6 @@ public final class BoundStore implements ObjectStore {
   public static final String PREFIX = "processes/";
 
   private static final long RENEWAL_INTERVAL_MILLIS = 1_000;
-
-  /** A renewal interval, and the time that a peer's renewal takes. */
-  private static final long ANNOUNCEMENT_TIMEOUT_MILLIS = 1_500;
 
   /** Less than the time by which a write outlasts a check. */
   private static final long WRITE_CHECK_DELAY_NANOS = 2_000_000;
@@ -69,7 +66,6 @@ public final class BoundStore implements ObjectStore {
   private final SharedRequest<Boolean> sharedCheck = new SharedRequest<>(this::sendCheck);
   private final Sentinels sentinels;
   private volatile Consumer<String> sentinelListener = _ -> {};
-  private volatile long announcementDeadlineNanos = System.nanoTime();
   private volatile boolean lastCheckFoundCopy;
   private volatile boolean conditionalWritesInDoubt;
 
@@ -85,7 +81,7 @@ public final class BoundStore implements ObjectStore {
     fingerprint = store.readFingerprint(fingerprintKey);
   }
 
-  /** Starts a daemon thread that renews the sentinel whenever no peer has announced one in time. */
+  /** Starts a daemon thread that renews the sentinel. */
   public void startRenewals() {
     Thread.ofPlatform().name("store-sentinel").daemon().start(this::runRenewals);
   }
@@ -96,18 +92,12 @@ public final class BoundStore implements ObjectStore {
   }
 
   /**
-   * Takes the sentinel that a process on the same store has just confirmed, in place of the next
-   * renewal. Returns false if it is ignored: a directory's own sentinels cost nothing, and a
-   * delayed announcement must not make a copy pass.
+   * Makes checks also require the sentinel {@code key} of a peer, until one has found it. It
+   * reveals a clone that was taken while this process could not renew its own. Returns false if
+   * {@code key} is ignored: it is outdated, or the store is a directory.
    */
-  public boolean adoptSentinel(String key) {
-    if (latency == Latency.LOW || lastCheckFoundCopy || !sentinels.adoptKey(key)) {
-      return false;
-    }
-    long timeoutMillis =
-        ANNOUNCEMENT_TIMEOUT_MILLIS + BACKGROUND_INTERVAL_COUNT * store.getBatchIntervalMillis();
-    announcementDeadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
-    return true;
+  public boolean requireSentinel(String key) {
+    return latency == Latency.HIGH && sentinels.recordAnnouncement(key);
   }
 
   /** Makes every clone that exists so far distinguishable from the store. */
@@ -285,16 +275,12 @@ public final class BoundStore implements ObjectStore {
 
   private void runRenewals() {
     while (true) {
-      long delayNanos = announcementDeadlineNanos - System.nanoTime();
-      if (delayNanos <= 0) {
-        try {
-          renewSentinel();
-        } catch (IOException _) {
-          // The previous sentinel stays valid, and the node's own operations report the failure.
-        }
-        delayNanos = TimeUnit.MILLISECONDS.toNanos(RENEWAL_INTERVAL_MILLIS);
+      try {
+        renewSentinel();
+      } catch (IOException _) {
+        // The previous sentinel stays valid, and the node's own operations report the failure.
       }
-      Uninterruptibles.sleepUninterruptibly(delayNanos, TimeUnit.NANOSECONDS);
+      Uninterruptibles.sleepUninterruptibly(RENEWAL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 
@@ -349,7 +335,8 @@ public final class BoundStore implements ObjectStore {
 
   private CompletableFuture<Boolean> sendCheck() {
     return evaluateAsync(() -> fingerprint.equals(store.readFingerprint(fingerprintKey)))
-        .thenCombine(evaluateAsync(sentinels::existsInStore), Boolean::logicalAnd)
+        .thenCombine(evaluateAsync(sentinels::findOwnKey), Boolean::logicalAnd)
+        .thenCombine(evaluateAsync(sentinels::findAnnouncedKey), Boolean::logicalAnd)
         .thenApply(
             isSameStore -> {
               lastCheckFoundCopy = !isSameStore;

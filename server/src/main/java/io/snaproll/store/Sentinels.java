@@ -3,20 +3,20 @@ package io.snaproll.store;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest empty object that a process knows to be in its store, and that an older clone of the
- * store lacks. It is this process's own, or one that a peer has written and confirmed.
+ * Empty objects that a process knows to be in its store, and that an older clone of the store
+ * lacks: its own newest one, and the last one that a peer announced. An announcement may have been
+ * delayed for any time, so it never replaces the process's own sentinel.
  *
  * <p>A writer numbers its sentinels, and deletes one only after {@link #RETAINED_COUNT} later ones.
- * So a process that has missed announcements takes that many later ones for its own. A clone cannot
- * collect them, because a writer repeats a number until it has confirmed it in the original.
- * Thread-safe, except that one thread writes.
+ * So that many later ones count in place of an announced one. A clone cannot collect them, because
+ * a writer repeats a number until it has confirmed it in the original. Thread-safe, except that one
+ * thread writes.
  */
 final class Sentinels {
   static final int RETAINED_COUNT = 5;
@@ -32,8 +32,10 @@ final class Sentinels {
 
   private final ObjectStore store;
   private final long writerId = UUID.randomUUID().getLeastSignificantBits();
-  private final AtomicReference<@Nullable String> currentKey = new AtomicReference<>();
+  private final AtomicReference<@Nullable String> announcedKey = new AtomicReference<>();
   private final Deque<String> ownKeys = new ArrayDeque<>();
+  private volatile @Nullable String ownKey;
+  private volatile @Nullable String foundAnnouncedKey;
   private Set<String> keysAtLastCleanup = Set.of();
   private long renewalCount;
 
@@ -41,28 +43,37 @@ final class Sentinels {
     this.store = store;
   }
 
-  /** Returns false if the store is a clone that is older than the current sentinel. */
-  boolean existsInStore() throws IOException {
-    String key = currentKey.get();
-    if (key == null || store.get(key) != null) {
+  /** Returns false if the store is a clone that is older than this process's newest sentinel. */
+  boolean findOwnKey() throws IOException {
+    String key = ownKey;
+    return key == null || store.get(key) != null;
+  }
+
+  /**
+   * Returns false if the store lacks the last announced sentinel, which must be found only once.
+   */
+  boolean findAnnouncedKey() throws IOException {
+    String key = announcedKey.get();
+    if (key == null || key.equals(foundAnnouncedKey)) {
       return true;
     }
-    List<String> laterKeys = store.list(BoundStore.PREFIX, other -> isSuccessor(other, key));
-    if (laterKeys.size() < RETAINED_COUNT) {
+    if (store.get(key) == null
+        && store.list(BoundStore.PREFIX, other -> isSuccessor(other, key)).size()
+            < RETAINED_COUNT) {
       return false;
     }
-    currentKey.compareAndSet(key, laterKeys.get(laterKeys.size() - 2));
+    foundAnnouncedKey = key;
     return true;
   }
 
-  /** Returns false for a key that is known not to be newer than the current one. */
-  boolean adoptKey(String key) {
-    String previous = currentKey.getAndUpdate(current -> isNewer(key, current) ? key : current);
+  /** Returns false for a key that is known not to be newer than the last announced one. */
+  boolean recordAnnouncement(String key) {
+    String previous = announcedKey.getAndUpdate(current -> isNewer(key, current) ? key : current);
     return isNewer(key, previous);
   }
 
   /**
-   * Writes and adopts the next sentinel, and returns its key, or null if it is not in the store.
+   * Writes the next sentinel, and returns its key, or null if it is not in the store.
    *
    * @param checkedStore fails a write that may have reached a copy
    */
@@ -74,7 +85,7 @@ final class Sentinels {
       return null;
     }
     renewalCount++;
-    currentKey.set(key);
+    ownKey = key;
     ownKeys.add(key);
     return key;
   }

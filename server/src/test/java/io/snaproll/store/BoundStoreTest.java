@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.reflect.Reflection;
 import io.snaproll.cluster.LocalCluster;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -88,13 +90,12 @@ class BoundStoreTest {
   void refusesACloneThatLacksTheSentinelOfAPeer() throws Throwable {
     BoundStore store = bindWithoutFingerprint(linked, BoundStore.Latency.HIGH);
     BoundStore peer = bindWithoutFingerprint(original, BoundStore.Latency.HIGH);
-    peer.setSentinelListener(key -> assertThat(store.adoptSentinel(key)).isTrue());
+    peer.setSentinelListener(key -> assertThat(store.requireSentinel(key)).isTrue());
     store.renewSentinel();
     peer.renewSentinel();
     copyObjects();
-    peer.renewSentinel();
 
-    assertRefusesCopy(store);
+    assertRefusesCopy(store, peer::renewSentinel);
   }
 
   @Test
@@ -108,11 +109,68 @@ class BoundStoreTest {
     for (int i = 0; i < 2 * Sentinels.RENEWALS_PER_DELETION; i++) {
       peer.renewSentinel();
     }
-    assertThat(store.adoptSentinel(keys.get(1))).isTrue();
-    assertThat(store.adoptSentinel(keys.get(0))).isFalse();
-    assertThat(original.get(keys.get(1))).isNull();
+    assertThat(store.requireSentinel(keys.get(1))).isTrue();
+    assertThat(store.requireSentinel(keys.get(0))).isFalse();
+    Iterator<String> laterKeys = keys.listIterator(2);
+
+    assertRefusesCopy(
+        store,
+        () -> {
+          String key = laterKeys.next();
+          assertThat(original.get(key)).isNull();
+          assertThat(store.requireSentinel(key)).isTrue();
+        });
+  }
+
+  @Test
+  void delayedAnnouncementDoesNotMakeAnOldClonePass() throws Throwable {
+    BoundStore store = bindWithoutFingerprint(linked, BoundStore.Latency.HIGH);
+    BoundStore peer = bindWithoutFingerprint(original, BoundStore.Latency.HIGH);
+    List<String> keys = new ArrayList<>();
+    peer.setSentinelListener(keys::add);
+    peer.renewSentinel();
+    copyObjects();
+    store.renewSentinel();
+    store.requireSentinel(keys.getFirst());
 
     assertRefusesCopy(store);
+  }
+
+  @Test
+  void laterAnnouncementReplacesOneFromAPeerOnAClone() throws IOException {
+    BoundStore store = bindWithoutFingerprint(original, BoundStore.Latency.HIGH);
+    BoundStore peerOnClone = bindWithoutFingerprint(copy, BoundStore.Latency.HIGH);
+    BoundStore peer = bindWithoutFingerprint(original, BoundStore.Latency.HIGH);
+    peerOnClone.setSentinelListener(store::requireSentinel);
+    peer.setSentinelListener(store::requireSentinel);
+    peerOnClone.renewSentinel();
+    assertThatIOException().isThrownBy(() -> store.get("missing"));
+
+    peer.renewSentinel();
+
+    assertThat(store.get("missing")).isNull();
+  }
+
+  @Test
+  @ExpectedFailure("Expecting code to raise a throwable")
+  void followerRefusesACloneThatWasTakenDuringItsPause() throws IOException {
+    BoundStore store = resumeOnClone();
+
+    assertThatIOException().isThrownBy(() -> store.put("data/a", CONTENT));
+  }
+
+  @Test
+  @ExpectedFailure("Expecting code to raise a throwable")
+  void formerLeaderDoesNotAppendToACloneThatWasTakenDuringItsPause() throws IOException {
+    BoundStore store = resumeOnClone();
+
+    // These are the requests of CommitLog.tryAppend.
+    assertThatIOException()
+        .isThrownBy(
+            () -> {
+              store.putIfAbsent("log/1", CONTENT);
+              store.findLastMarker("boundary/");
+            });
   }
 
   @Test
@@ -155,6 +213,20 @@ class BoundStoreTest {
     assertThat(copy.get("rollups/b")).isNull();
   }
 
+  /** Returns the store of a process that was paused while a peer renewed and appended log/1. */
+  private BoundStore resumeOnClone() throws IOException {
+    BoundStore store = bindWithoutFingerprint(linked, BoundStore.Latency.HIGH);
+    BoundStore peer = bindWithoutFingerprint(original, BoundStore.Latency.HIGH);
+    store.renewSentinel();
+    copyObjects();
+    for (int i = 0; i < Sentinels.RETAINED_COUNT; i++) {
+      peer.renewSentinel();
+    }
+    peer.putIfAbsent("log/1", CONTENT);
+    pointLinkAt("copy");
+    return store;
+  }
+
   private static BoundStore bindWithoutFingerprint(ObjectStore store, BoundStore.Latency latency)
       throws IOException {
     ObjectStore cloned =
@@ -172,8 +244,13 @@ class BoundStoreTest {
     return new BoundStore(cloned, "config", latency);
   }
 
-  /** Each operation is the first after the link changes, and works once the link is restored. */
   private void assertRefusesCopy(BoundStore store) throws Throwable {
+    assertRefusesCopy(store, () -> {});
+  }
+
+  /** Each operation is the first after the link changes, and works once the link is restored. */
+  private void assertRefusesCopy(BoundStore store, ThrowingCallable beforeEachSwitch)
+      throws Throwable {
     Path file = Files.write(directory.resolve("file"), CONTENT);
     List<ThrowingCallable> operations =
         List.of(
@@ -189,6 +266,7 @@ class BoundStoreTest {
             () -> store.getDurable("config"),
             store::renewSentinel);
     for (ThrowingCallable operation : operations) {
+      beforeEachSwitch.call();
       pointLinkAt("copy");
       assertThatIOException().isThrownBy(operation).withMessageContaining("no longer the store");
       pointLinkAt("original");

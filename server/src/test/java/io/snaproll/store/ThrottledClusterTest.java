@@ -79,7 +79,7 @@ class ThrottledClusterTest {
   }
 
   @Test
-  void followersTakeTheSentinelsOfTheLeader() throws Exception {
+  void followersRequireTheSentinelsOfTheLeader() throws Exception {
     try (LocalCluster cluster = new LocalCluster()) {
       startNodes(cluster);
       int leaderIndex = nodes.getFirst().state().getLeader().port();
@@ -87,7 +87,7 @@ class ThrottledClusterTest {
 
       stores.get(leaderIndex).renewSentinel();
 
-      // The follower has written none, so only an adopted sentinel can be missing.
+      // The follower has written none, so only an announced sentinel can be missing.
       proxy.inject(
           "^GET .*/sentinel-", Integer.MAX_VALUE, FaultProxy.respondWithError(404, "NoSuchKey"));
       LocalCluster.waitUntil(
