@@ -34,7 +34,7 @@ Only the chosen options were built; the others were rejected by reasoning.
 ## What still grows with the readers
 
 - A heartbeat on a tree edge has a report of about 40 bytes for each member, and admission scans those reports.
-- Each process renewed its sentinel every second. A longer interval would weaken the check for clones; the nodes now [share one](store-identity.md#cost).
+- Each process renewed its sentinel every second. A longer interval would weaken the check for clones, and so did [sharing one](store-identity.md#announced-sentinels).
 - Restores, evictions and catch-ups read the lake. With one MinIO process, 68 starts at once gave 17 and 27 commits/s in two windows of 30 s, and the next 68, 80 ms away, 11, 11 and 30.
   Relays could serve segments too.
 - With partitioned shards, serving nodes exchange heartbeats pairwise.

@@ -41,11 +41,9 @@ versioned bucket would collect 86,400 versions of one object a day.
 
 ## Cost
 
-The checks and sentinels were 58% of an idle cluster's bill. Three changes keep every check that a result depends on:
+The checks and sentinels were 58% of an idle cluster's bill. Three changes were measured together:
 
-- **The leader's sentinel serves all nodes.** It is announced to the core and down the relays once it is confirmed, and a node without an announcement for 1.5 s writes its own.
-  That saves five requests a second, or $14 a month, for each further node. A node that missed announcements may hold a deleted sentinel. It then accepts a store that has five later ones of the same writer.
-  A writer repeats a number until it is confirmed, so a clone gets at most one for each switch.
+- **The leader's sentinel served all nodes**, which saved five requests a second, or $14 a month, for each further node. It was [withdrawn](#announced-sentinels), so add a calculated 12 requests a second and $30 to the columns "after".
 - **A derived write does not wait for its check**, and those within 0.5 s share one. The original may then lack the object, which is regenerated like any lost one. The copy can receive such writes for that long.
 - **A write has at most two checks**, however many attempts it takes.
 
@@ -65,8 +63,34 @@ The last row has 12.8 commits a second against 10.3 before. In an idle cluster i
 | Check a poll that finds nothing only once a second | 18 requests/s | `staleness_ms` would rest on an unchecked store. |
 | One request: the time and replica label of the sentinel | 15 requests/s | The time has whole seconds, so a replica that is copied within the second passes. |
 | Renew less often while idle | $11 | An older clone would pass, and split the cluster at the next commit. |
-| Fall back to an older own sentinel when the shared one is gone | Simpler | After an outage, a clone from before it would pass. |
 | Keep the sentinel in `boundary/last`, which each poll reads anyway | 15 requests/s | Sound, and the next step. It needs a new format, and a second mechanism for directories. |
+
+## Announced sentinels
+
+A follower took each sentinel that the leader announced in place of its own. I assumed that an announcement is fresh. A delayed one replaced a newer own sentinel, and a clone that was ten renewals old passed.
+Sentinels of two writers have no order.
+
+| option | verdict |
+| --- | --- |
+| Adopt a sentinel only if the store lacked it after the last own renewal | It orders them, but a delay that grows slowly still ages the sentinel without a bound. |
+| Remove the announcements | A follower that resumes on a clone would stay there, and lose events until its restart. |
+| **Each node renews its own, and must also find the last announced one once** | Chosen: an announcement can only fail a check. It costs a follower one more read a second. |
+
+## A clone that is taken during a pause
+
+It has the node's last sentinel, so it passes until an announcement arrives. This is open, with two expected failures in `BoundStoreTest`. In one run on MinIO, a leader resumed on a clone that was 5 s old.
+It appended one entry to the clone. It then proposed a file that only the clone had to its successor, and acknowledged two events 0.15 s after it had resumed. Its own sentinel was in the clone by then, so it refused both stores.
+No acknowledgement of an entry in the clone was observed, but nothing prevents one.
+
+| option | verdict |
+| --- | --- |
+| A proposal names its check's sentinel, and the leader reads the files unless that one is recent | It does not cover a former leader's own appends. |
+| After a gap in its renewals, a node waits for the next announcement | Each pause would last up to a second longer, and all nodes could wait for each other. |
+| **After a gap, a node repeats the challenges** | The design to build. |
+
+A check that starts over 2 s after the last confirmed renewal would also wait for a new challenge: the node asks its admitted peers to write one, past their own waiting checks, and must find one in its store.
+That costs one write and one read after a pause, and nothing on a single node. If no peer answers, the node must choose between a timeout, which leaves the issue for a node that is also partitioned, and waiting,
+which stops the last survivor. It changes the timing of every pause and store outage, so it needs the fault tests, and `BoundStore` in the simulation.
 
 ## What remains
 

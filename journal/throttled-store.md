@@ -17,7 +17,7 @@ The limit is half of the version's own demand.
 | --- | --- | --- | --- |
 | Before | 70 | 501 | 7 |
 | The budget, and shared checks an interval apart | 76 | 125 | 967 |
-| [One sentinel for the cluster](store-identity.md#cost) | 62 | 122 | 1,080 |
+| One sentinel for the cluster, [since withdrawn](store-identity.md#announced-sentinels) | 62 | 122 | 1,080 |
 | One background request in an interval | 63 | 118 | 1,000 |
 | Polls four intervals apart | 65 | 84 | 1,647 |
 | Rejected: retries after 25 ms instead of 100 | 62 | 92 | 1,580 |
