@@ -5,7 +5,7 @@ public enum ViewError {
   /** A condition, a key or a dimension overflowed. The row's retraction removes the error. */
   OVERFLOW(0),
 
-  /** A many-to-many join exceeded its budget of pairs. */
+  /** A join exceeded its budget of pairs. */
   JOIN_BUDGET(1);
 
   private final int id;

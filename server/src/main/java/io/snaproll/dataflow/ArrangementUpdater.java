@@ -32,6 +32,7 @@ final class ArrangementUpdater {
   private final List<ArrangementUpdater> partners = new ArrayList<>();
   private @Nullable ChangeBatch batch;
   private int lastChangeCount;
+  private boolean hasBudgetedGroups;
   private List<KeyChanges> slice = List.of();
 
   /** Counts the unary operators, and then the joins, that have finished {@link #slice}. */
@@ -57,6 +58,17 @@ final class ArrangementUpdater {
       partners.add(partner);
     }
     joinSides.add(new JoinSide(rows, inputIndex, partners.indexOf(partner), budget));
+    hasBudgetedGroups |= budget != null && arrangement.isGrouped();
+  }
+
+  /** Returns whether the rows are groups, and a join with a budget reads them. */
+  boolean hasBudgetedGroups() {
+    return hasBudgetedGroups;
+  }
+
+  /** Returns a buffer for the accumulators of one row. */
+  Accumulators getSums() {
+    return sums;
   }
 
   /** Returns the batch that {@link #resume} will apply, whose bytes are in {@code arrays}. */

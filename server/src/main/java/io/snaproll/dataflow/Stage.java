@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs the operators of one stage on one bucket's state. It collects row changes into a batch, and
  * applies them arrangement by arrangement. The output, and its order, is a function of the sequence
- * of calls to {@link #beginSnapshot}, {@link #addChanges} and {@link #closeBatch}. One thread at a
+ * of calls to {@link #beginSnapshot}, {@link #addChanges} and {@link #endSnapshot}. One thread at a
  * time uses it.
  */
 public final class Stage {
@@ -44,6 +44,7 @@ public final class Stage {
   private final Int2ObjectMap<ArrangementUpdater> updatersById = new Int2ObjectOpenHashMap<>();
   private final List<ArrangementUpdater> updaters = new ArrayList<>();
   private final Map<BudgetId, PairBudget> budgets = new HashMap<>();
+  private final PendingGroups pendingGroups = new PendingGroups();
 
   /** The bytes of the batch. */
   private final List<byte[]> arrays = new ArrayList<>();
@@ -78,16 +79,19 @@ public final class Stage {
 
   /** Adds the records of {@code destinationId}. {@link #resume} must have returned true. */
   public void addChanges(byte[] changes, int destinationId) {
-    Changes.forEachRowRecord(changes, destinationId, this::addRecord);
+    Changes.forEachRowRecord(changes, destinationId, record -> addRecord(record, true));
+    if (pendingGroups.getHeapBytes() >= sizes.batchBytes()) {
+      addPendingGroups();
+    }
     if (batchBytes >= sizes.batchBytes()) {
       closeBatch();
     }
   }
 
-  /** Hands the changes so far to {@link #resume}, which must have returned true. */
-  public void closeBatch() {
-    nextUpdaterIndex = 0;
-    batchBytes = 0;
+  /** Hands all remaining changes to {@link #resume}, which must have returned true. */
+  public void endSnapshot() {
+    addPendingGroups();
+    closeBatch();
   }
 
   /**
@@ -148,14 +152,30 @@ public final class Stage {
     return budget;
   }
 
-  private void addRecord(byte[] record) {
+  private void closeBatch() {
+    nextUpdaterIndex = 0;
+    batchBytes = 0;
+  }
+
+  private void addPendingGroups() {
+    if (pendingGroups.getHeapBytes() > 0) {
+      addRecord(pendingGroups.takeRecord(), false);
+    }
+  }
+
+  private void addRecord(byte[] record, boolean defersGroups) {
     long previousBytes = batchBytes;
     for (ByteReader reader = new ByteReader(record); reader.hasRemaining(); ) {
       int rowOffset = reader.readUnsignedInt() + reader.position();
       int keyOffset = reader.position();
       ArrangementUpdater updater = updatersById.get(reader.readUnsignedInt());
       reader.seek(EncodedRow.findEnd(record, rowOffset));
-      if (updater != null) {
+      if (updater == null) {
+        continue;
+      }
+      if (defersGroups && updater.hasBudgetedGroups()) {
+        pendingGroups.addChange(record, keyOffset, rowOffset, updater.getSums());
+      } else {
         updater.getBatch(arrays).addChange(arrays.size(), keyOffset, rowOffset);
         batchBytes += CHANGE_OVERHEAD_BYTES;
       }

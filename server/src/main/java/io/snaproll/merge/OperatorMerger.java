@@ -125,7 +125,7 @@ final class OperatorMerger implements Merger {
       if (changeIndex < input.changes().size()) {
         operators.addChanges(input.changes().get(changeIndex), destinationId);
       } else if (changeIndex < stepCount) {
-        operators.closeBatch();
+        operators.endSnapshot();
       } else {
         if (input.endsSnapshot()) {
           if (!backfills.finishSnapshot(writer)) {

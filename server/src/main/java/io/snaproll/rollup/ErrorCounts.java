@@ -88,9 +88,9 @@ record ErrorCounts(long failedRowCount, long overflowCount, long joinBudgetCount
     if (joinBudgetCount != 0) {
       throw new RequestException(
           ErrorCode.VIEW_FAILED,
-          ("view=%s has failed by snapshot=%d: a join in which both sides have many rows for a key"
-                  + " exceeded its budget of pairs; replace the view, and join on a key or"
-                  + " aggregate one side first")
+          ("view=%s has failed by snapshot=%d: a join of many rows to many rows, or to an"
+                  + " aggregate, exceeded its budget of pairs; replace the view, and join on a key"
+                  + " that fewer rows share")
               .formatted(view.name(), snapshotId));
     }
     if (overflowCount != 0) {

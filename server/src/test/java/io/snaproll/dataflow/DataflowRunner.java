@@ -77,7 +77,7 @@ final class DataflowRunner implements OperatorOutput {
         stage.addChanges(chunk, destinationId);
         finishBatch(stage);
       }
-      stage.closeBatch();
+      stage.endSnapshot();
       finishBatch(stage);
     }
   }

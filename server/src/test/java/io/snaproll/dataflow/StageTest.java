@@ -11,6 +11,7 @@ import io.snaproll.dataflow.DataflowRunner.RowChange;
 import io.snaproll.dataflow.PlanModel.Special;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.HandwrittenPlans;
+import io.snaproll.schema.Measure;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.ViewPlan;
 import java.io.IOException;
@@ -155,6 +156,24 @@ class StageTest {
     assertThat(runner.getResult(2).cells()).containsOnlyKeys(List.of(List.of(98L)));
   }
 
+  /** The commit has about 100 batches, each of which changes the only group. */
+  @Test
+  void pairsAGroupWithItsRowsOnceInASnapshotOfManyBatches() throws IOException {
+    long rowCount = 1_000;
+    ViewPlan.Join join =
+        new ViewPlan.Join(ViewPlan.JoinType.INNER, 1, 2, parseScalar("TRUE"), 5 * rowCount);
+    ViewPlan plan = createPlan(join, "c3", createArrangement(1, 0), createCountArrangement(2, 0));
+    DataflowRunner runner =
+        new DataflowRunner(
+            compileSchema(plan), new Stage.Sizes(256, 1_000, 0), 1, 1024, () -> false);
+    runner.applySnapshot(createRows(0, 0, rowCount, 1));
+
+    runner.applySnapshot(createRows(0, rowCount, 2 * rowCount, 1));
+
+    assertThat(runner.countErrors(0, ViewError.JOIN_BUDGET)).isZero();
+    assertThat(runner.getResult(0).cells()).containsOnlyKeys(List.of(List.of(2 * rowCount)));
+  }
+
   /** Uses the plans as a node reads them from the log. */
   private static Schema compileSchema(ViewPlan... plans) {
     return HandwrittenPlans.compileSchema(
@@ -172,6 +191,18 @@ class StageTest {
         false,
         List.of(),
         List.of(createFlow(new ViewPlan.Scan(tableId), "c2", "c0")));
+  }
+
+  /** Has the count of a table's rows, under the key x. */
+  private static ViewPlan.Arrangement createCountArrangement(int id, int tableId) {
+    return new ViewPlan.Arrangement(
+        id,
+        1,
+        1,
+        List.of(createField("x", ColumnType.BIGINT)),
+        true,
+        List.of(new Measure("count", ColumnType.BIGINT, Measure.Rule.SUM, 0, -1, true)),
+        List.of(createFlow(new ViewPlan.Scan(tableId), "c2")));
   }
 
   private static ViewPlan createPlan(
