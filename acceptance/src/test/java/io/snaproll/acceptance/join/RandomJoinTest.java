@@ -97,7 +97,7 @@ class RandomJoinTest {
             .addInitArguments("--shards", drawItem(random, List.of(1, 3, 16, 64)))
             .addInitArguments("--buckets", drawItem(random, List.of(1, 2, 5, 12, 32)));
     if (random.nextBoolean()) {
-      int maxBucketBytes = drawItem(random, List.of(seed % 3 == 0 ? 300_000 : 20_000, 1 << 30));
+      int maxBucketBytes = drawItem(random, List.of(20_000, 1 << 30));
       builder
           .enableFrequentMaintenance()
           .addJavaOptions(List.of("-Dsnaproll.bucket.max.bytes=" + maxBucketBytes));
