@@ -49,3 +49,9 @@ The stop has no skip, because nothing can make a column's versions follow the st
 A missing offset may have had a tombstone only if `delete.retention.ms` has passed since the node last knew the partition's end. Release 3 took that time from record timestamps, so an idle transactional topic stopped at its next marker.
 The node now asks for the end offset ten times in each retention period, at least hourly, and records the time of a request once it has read that far. The lag of the last fetch would not do: it is stale after a pause.
 The first version waited for that offset. With one partition's only broker down, each request timed out and rewound all of the node's partitions, so a healthy topic committed nothing in 56 s. No thread waits for it now.
+
+## A gap after two workers were killed
+
+`DebeziumDifferentialTest.lakeEqualsMySqlAfterLostResponsesAndAPausedWorker` failed once: the lake lacked an update of a key and an insert, both from the moment at which the two workers ended. Every later row arrived.
+There the cursors pass ten offsets with one row, a minute later, which is how an aborted transaction looks. So the connector probably resumed behind changes that it had never committed, and the table equalled its topic.
+That is not proved, because the test deletes its broker. It should compare the lake with the topic's committed records before it compares them with the database.
