@@ -50,3 +50,95 @@ At 0a2c8e08, before any tuning. The workload is a steady stream without phases, 
 | The collector, four runs side by side at 100,000 events/s | ZGC 26.1 µs an event; with huge pages 25.1; also with compact headers and a fixed heap 23.7; G1 with both 24.3. Not changed |
 
 **Wrong guess.** I expected huge pages to gain a third, since the profiles are full of cache misses and the guest has nested page tables. They gained 4%.
+
+## The second table
+
+At b55674a8, three runs, alternately with the baseline a9e2f39a, the first commit that runs this workload. Each run started three jobs at once on disjoint cores of one guest.
+**They shared its memory, cache and disk**, unlike the runs of the first table. A timeout ended each job after 305 s.
+
+```sh
+BENCH='bin/snaproll bench --workload normalized --profile'
+taskset -c 0-18 $BENCH --port 9310 --start-rate 90000 --duration 10s --skip-verify &    # baseline: 54000
+taskset -c 19-25 $BENCH --port 9410 --nodes 1 --events-only search --event-rate 125000 \
+  --duration 20s --warm-up 20s --skip-verify &                                          # baseline: 72000
+taskset -c 26-31 $BENCH --port 9510 --server flink --ingest 5000 --duration 90s --warm-up 5s &
+```
+
+The figures are those of each run's highest passing step, in the order of the runs. In all twelve jobs of snaproll the final state equalled the model, in 6.6 to 8.0 million groups.
+
+| | one node, events only | three nodes, tiles and 87,000 events/s |
+| --- | --- | --- |
+| Highest passing rate | 219,824; 254,423; 188,848 events/s | 86,896; 154,714; 135,970 tiles/s |
+| The limit, and the median's distance | 1,900,000; 8.6 times | 630,000; 4.6 times |
+| Processor time for an event, µs | 16.6; 15.7; 16.2 | 55; 51; 58, in the step without tiles |
+| Processor time for a tile, µs | | 40; 39; 38 |
+| Page p50 and p99, ms | | 1.0 and 22; 5.6 and 64; 3.1 and 72 |
+| Visible p50 and p99, ms | 186 and 586; 447 and 936; 136 and 230 | 158 and 286; 200 and 334; 181 and 316 |
+| Cores: computing, % | 77; 83; 66 | 52 to 55; 61 to 66; 61 to 64 |
+| In the kernel, % | 14; 15; 11 | 15 to 17; 24 to 25; 22 to 24 |
+| Idle for the disk, % (steal was 0) | 1; 0; 2 | At most 1 |
+| Otherwise idle, % | 8; 2; 22 | 28 to 34; 9 to 15; 11 to 16 |
+| Spread of the nodes | | At most 6% of a node's cores: no node is last |
+| Busiest thread, % of a core | 51; 57; 39, running buckets | 60; 82; 66, serving HTTP |
+| Written to disk by a node, MB/s | 175; 155; 155 | 27 to 79 |
+| Key index and operators, bytes an event | 32 + 43; 32 + 45; 33 + 44 | 33 + 53; 33 + 52; 33 + 52 |
+| Why the lowest run was lowest | One step, at 195,100, missed the limit by 17 ms. The other runs passed it | Its first step, at 90,000, had a page p99 of 168 ms. The other runs passed it with 29 and 26 ms. The cause was not measured |
+
+| thread group | one node, µs an event | three nodes without tiles, µs an event |
+| --- | --- | --- |
+| Key and operator buckets (`merge-live`) | 8.3 to 9.3 | 21.8 to 22.6 |
+| Applying changes to shards (`apply`, `apply-shared`) | 1.6 to 1.7 | 10.7 to 11.5 |
+| Flushing the indexes | 0.9 | 2.2 to 2.5 |
+| Writing shard checkpoints | 0.2 to 1.4 | Up to 4.5 |
+
+### Every run
+
+Rates are in thousands a second, and failed steps are in parentheses. "Host wait" is the time for which all of the guest's vCPUs together waited for the host's processors.
+
+| run | host wait, s | steps of events/s | steps of tiles/s | Flink, events/s and µs an event |
+| --- | --- | --- | --- | --- |
+| Baseline 1 | 53 | 72, (84), (78), **75** | (54), (47), (35), 19, (27), 23, 25, **26** | Timed out |
+| New 1 | 6 | 125, 145, 195, (353), (274), (235), 215, (225), **220** | (90), 78, 84, **87** | 46,672; 79 |
+| Baseline 2 | 1 | 72, 84, 112, (204), (158), 135, **147**, (152) | (54), **47**, (50), (48) | 49,904; 74 |
+| New 2 | 2 | 125, 145, 195, (353), (274), 235, **254**, (264) | 90, 104, 141, (254), (197), (169), **155**, (162), (158) | 49,783; 74 |
+| Baseline 3 | 238 | (72), 62, **67**, (70) | (54), (47), (35), 19, 27, 31, 33, **34** | Timed out |
+| New 3 | 1 | 125, 145, (195), 170, 183, **189** | 90, 104, (141), 122, 132, **136** | 50,372; 72 |
+
+| baseline | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| One node: µs an event; visible p50 and p99, ms | 46; 204 and 490 | 27; 402 and 857 | 51; 268 and 625 |
+| Three nodes: µs an event without tiles; page p50 and p99, ms | 111; 1.2 and 29 | 102; 3.7 and 68 | 95; 4.7 and 55 |
+
+The host slowed the baseline's runs 1 and 3, so only its run 2 is a fair comparison. Against it, the medians are **1.5 times the events and 2.9 times the tiles**.
+The baseline's tile steps had no limit on visibility; the three highest that passed met it anyway.
+
+Flink needed 147 to 201 s for the history, so only one of its jobs reached the final check before the timeout. There its views equalled the model, and its state was 195 bytes an event.
+Its cores were 91 to 92% busy. Its stand-alone job had taken 63 to 67 µs an event on a quiet machine, so the neighbours may have slowed it.
+
+### What stands in the way
+
+**250,000 tiles/s: processor time.** The events take 4.5 to 5.0 of the 12 cores, and 250,000 tiles at 39 µs would take 9.7 more. The two better runs ended with 9 to 16% of their cores idle.
+With a tenth idle, a tile must cost 24 µs at today's cost of events, and even free events would leave it only 43. The HTTP threads, which also compute the small tiles, take 36 to 41 µs a tile, twice Netty's fixed body.
+The events are the second cost: three nodes spend over three times as much on one as a single node at its highest rate, and almost seven times as much on applying it.
+
+**Five times Flink: the buckets.** The ratios within each run are 4.7, 5.1 and 3.7, so the goal was met once in three runs. It needs about 250,000 events/s, or 16 µs an event on fully busy cores, which is what an event costs now.
+No headroom is left: the one run that passed had 2% idle and a visible p99 of 936 ms. The key and operator buckets are 51 to 56% of the time; [their remaining options](operator-speed.md) are worth about 3 µs.
+The steps last 20 s and Flink's run 90 s, and no rate was held for longer.
+
+**Wrong guess.** I expected 140,000 events/s, from 25 µs an event at 100,000. The cost of an event falls as the rate rises, from 22 µs at 125,000 to 16, and the baseline's from 48 to 27.
+
+### The standard workload
+
+Release 3 (0a9004d) alternately with ab498117, alone on another guest: `bench --start-rate 300000 --duration 10s --warm-up 20s --skip-verify`, with a timeout of 115 s.
+
+| run | host wait, s | highest passing tiles/s | µs a tile, with the events | page p99, ms |
+| --- | --- | --- | --- | --- |
+| Release 3, run 1 | 1,083 | 92,879 at the timeout | 78 | 52 |
+| New 1 | 932 | 138,416 at the timeout | 57 | 12 |
+| Release 3, run 2 | 908 | 170,684 at the timeout | 52 | 54 |
+| New 2 | 11 | 250,317 | 37 | 16 |
+| Release 3, run 3 | 1 | 289,655 | 33, and 39 at 258,620 | 16 |
+| New 3 | 1 | 250,317 | 36 | 13 |
+
+The host spoiled the first three runs. In the others the final state equalled the model. **They do not show that the speed is unchanged:** the new commit passed 14% less than the one undisturbed run of release 3.
+A tile costs no more at a similar rate. But both new runs failed 258,620 within 2 s, directly after the overload at 300,000, which capped their searches; release 3 passed that step. A search that starts at 250,000 would tell slower recovery from lower capacity.
