@@ -6,6 +6,7 @@ import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nam
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noFields;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +14,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.snaproll.cluster.Cluster;
 import io.snaproll.ingest.IngestService;
 import io.snaproll.query.execute.PointQuery;
 import io.snaproll.query.execute.ShardSet;
@@ -116,6 +118,27 @@ final class ArchitectureTest {
         .doNotHaveSimpleName("IngestPath")
         .should()
         .callMethodWhere(target(name("submit")).and(target(owner(type(IngestService.class)))))
+        .check(CLASSES);
+  }
+
+  /** Every other class gets the parts that it uses, so its constructor shows its dependencies. */
+  @Test
+  void onlyAssemblyCodeKnowsTheCluster() {
+    String nodeAssembly = "io.snaproll.(node..*|cluster.Cluster|api.http.NodeMetrics)";
+    String roleAssembly =
+        ".*\\.((Ingest|Merge|Serve|Sql)Service|MergeContext|Maintenance|ApiRouter)";
+    noClasses()
+        .that()
+        .haveNameNotMatching(nodeAssembly + "|" + roleAssembly)
+        .should()
+        .dependOnClassesThat(type(Cluster.class))
+        .check(CLASSES);
+    noFields()
+        .that()
+        .areDeclaredInClassesThat()
+        .haveNameNotMatching(nodeAssembly)
+        .should()
+        .haveRawType(Cluster.class)
         .check(CLASSES);
   }
 

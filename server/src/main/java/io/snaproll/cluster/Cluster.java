@@ -9,13 +9,13 @@ import io.snaproll.runtime.MemoryAccount;
 import io.snaproll.store.BoundStore;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** One node's view of the cluster: everything that the roles need to reach the log and peers. */
+/**
+ * Assembles and starts the parts through which one node reaches the log and its peers. Only the
+ * code that assembles a node or a role knows this class; other classes get the parts that they use.
+ */
 public final class Cluster {
-  private static final int MAX_REFRESHING_READER_COUNT = 4;
-
   private final Environment environment;
   private final MemoryAccount memory;
   private final SameStoreTransport transport;
@@ -32,7 +32,8 @@ public final class Cluster {
   private final SmallFileExchange smallFiles;
   private final Sequencer sequencer;
   private final FailoverMonitor failoverMonitor;
-  private volatile long unwritableAtSnapshotId = -1;
+  private final OwnMembership ownMembership;
+  private final BucketOwners bucketOwners;
 
   public Cluster(Environment environment, Transport network, Lake openedLake, Member self)
       throws IOException {
@@ -94,6 +95,8 @@ public final class Cluster {
             lake,
             logExecutor);
     failoverMonitor = new FailoverMonitor(self, follower, sequencer, proposer, peers, transport);
+    ownMembership = new OwnMembership(environment, self, follower);
+    bucketOwners = new BucketOwners(lake, follower, peers);
   }
 
   public void start() {
@@ -173,55 +176,16 @@ public final class Cluster {
     return grantLease;
   }
 
-  /**
-   * Completes once {@link #state} includes every entry that was committed before this call, for a
-   * read that no snapshot id describes. It fails if this node cannot read the lake. Its callbacks
-   * must not block.
-   */
-  public CompletableFuture<Void> confirmState() {
-    return follower.syncOrFailEarly();
+  public OwnMembership ownMembership() {
+    return ownMembership;
+  }
+
+  public BucketOwners bucketOwners() {
+    return bucketOwners;
   }
 
   /** Returns how far this node's wall clock is ahead of the time that a commit would get. */
   public long getClockOffsetMillis() {
     return sequencer.getClockOffsetMillis();
-  }
-
-  public boolean isLeader() {
-    return self.equals(state().getLeader());
-  }
-
-  /**
-   * Draws whether this node runs a periodic read of the store that it could do without. However
-   * many readers there are, together they cost the store what a few nodes do.
-   */
-  public boolean drawOptionalRefresh() {
-    long readerCount = state().getMembership().members().stream().filter(Member::isReader).count();
-    return !self.isReader()
-        || readerCount <= MAX_REFRESHING_READER_COUNT
-        || Math.floorMod(environment.nextRandomLong(), readerCount) < MAX_REFRESHING_READER_COUNT;
-  }
-
-  public boolean isDrained() {
-    return state().getMembership().isDrained(self);
-  }
-
-  /** Records that this process cannot join yet, because the lake refuses writes. */
-  public void markLakeUnwritable() {
-    unwritableAtSnapshotId = state().getLatest().id();
-  }
-
-  /**
-   * Returns whether this process is a member, or replaces the member with its node id while the log
-   * cannot record that.
-   */
-  public boolean isActingMember() {
-    return isMember()
-        || (state().getLatest().id() == unwritableAtSnapshotId
-            && state().getMembership().findMember(self.nodeId()) != null);
-  }
-
-  public boolean isMember() {
-    return state().getMembership().members().contains(self);
   }
 }

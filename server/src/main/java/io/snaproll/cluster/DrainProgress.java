@@ -1,5 +1,6 @@
 package io.snaproll.cluster;
 
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
 import java.util.List;
@@ -13,27 +14,26 @@ import java.util.function.ToLongBiFunction;
 public record DrainProgress(int pendingBucketCount, int pendingShardCount, boolean leads) {
   private static final long MAX_REPLICA_LAG_MILLIS = 1_000;
 
-  public static DrainProgress measure(Cluster cluster, Member drained) {
-    Membership membership = cluster.state().getMembership();
-    Peers peers = cluster.peers();
+  public static DrainProgress measure(Lake lake, LogFollower log, Peers peers, Member drained) {
+    Membership membership = log.getState().getMembership();
     return new DrainProgress(
         countPending(
-            cluster,
+            log,
             membership,
             drained.hasRole(Member.Role.MERGE) ? membership.bucketOwners() : List.of(),
             (owner, bucketId) ->
                 peers
                     .getMergeProgress(owner)
-                    .findMinRestoredSnapshotId(cluster.lake().getBucketLayout(), bucketId)),
+                    .findMinRestoredSnapshotId(lake.getBucketLayout(), bucketId)),
         countPending(
-            cluster,
+            log,
             membership,
             drained.hasRole(Member.Role.SERVE) ? membership.shardOwners() : List.of(),
             (owner, shardId) -> {
               Peers.ServeProgress progress = peers.getServeProgress(owner);
               return progress.hasShard(shardId) ? progress.snapshotId() : -1;
             }),
-        drained.equals(cluster.state().getLeader()));
+        drained.equals(log.getState().getLeader()));
   }
 
   public boolean isComplete() {
@@ -41,7 +41,7 @@ public record DrainProgress(int pendingBucketCount, int pendingShardCount, boole
   }
 
   private static int countPending(
-      Cluster cluster,
+      LogFollower log,
       Membership membership,
       List<List<String>> ownerIdsByPartition,
       ToLongBiFunction<Member, Integer> snapshotIds) {
@@ -53,8 +53,7 @@ public record DrainProgress(int pendingBucketCount, int pendingShardCount, boole
           membership.members().stream()
               .filter(member -> ownerIds.contains(member.nodeId()) && !membership.isDrained(member))
               .mapToLong(owner -> snapshotIds.applyAsLong(owner, partitionId))
-              .filter(
-                  snapshotId -> cluster.log().wasNewestWithin(snapshotId, MAX_REPLICA_LAG_MILLIS))
+              .filter(snapshotId -> log.wasNewestWithin(snapshotId, MAX_REPLICA_LAG_MILLIS))
               .count();
       pendingCount += caughtUpCount < Math.max(1, ownerIds.size()) ? 1 : 0;
     }

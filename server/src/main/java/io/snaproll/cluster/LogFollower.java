@@ -201,8 +201,11 @@ public final class LogFollower {
     return result;
   }
 
-  /** Like {@link #syncOrFail}, for a caller that waits about 1.2 s for a store that hangs. */
-  CompletableFuture<Void> syncOrFailEarly() {
+  /**
+   * Like {@link #syncOrFail}, for a read that no snapshot id describes. It waits about 1.2 s for a
+   * store that hangs. Its callbacks must not block.
+   */
+  public CompletableFuture<Void> confirmState() {
     if (isPollHanging(Peers.LAKE_TIMEOUT_MILLIS)) {
       return CompletableFuture.failedFuture(createSyncFailure());
     }

@@ -1,13 +1,17 @@
 package io.snaproll.ingest;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.Proposer;
+import io.snaproll.cluster.SmallFileExchange;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Command.KeyedRequest;
 import io.snaproll.lake.EventFile;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Outcome;
 import io.snaproll.lake.datafile.SmallFiles;
 import io.snaproll.lake.datafile.SmallFiles.RequestBatch;
+import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.FailureLog;
 import io.snaproll.schema.RowBatch;
 import java.io.IOException;
@@ -28,14 +32,27 @@ import java.util.function.Consumer;
 final class GroupWriter {
   private static final int THREAD_COUNT = 16;
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Proposer proposer;
+  private final SmallFileExchange smallFiles;
   private final Executor executor;
   private final FailureLog failureLog;
 
-  GroupWriter(Cluster cluster) {
-    this.cluster = cluster;
-    failureLog = new FailureLog(cluster.environment());
-    executor = cluster.environment().createExecutor("ingest-write", THREAD_COUNT);
+  GroupWriter(
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Proposer proposer,
+      SmallFileExchange smallFiles) {
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
+    this.proposer = proposer;
+    this.smallFiles = smallFiles;
+    failureLog = new FailureLog(environment);
+    executor = environment.createExecutor("ingest-write", THREAD_COUNT);
   }
 
   /**
@@ -43,7 +60,7 @@ final class GroupWriter {
    * exactly once, on any thread, and must not block.
    */
   void commit(List<IngestRequest> requests, Consumer<Outcome> callback) {
-    long baseSnapshotId = cluster.state().getLatest().id();
+    long baseSnapshotId = log.getState().getLatest().id();
     List<List<RequestBatch>> batchesByTable = groupByTable(requests);
     EventFile[] files = new EventFile[batchesByTable.size()];
     Runnable proposal =
@@ -60,7 +77,7 @@ final class GroupWriter {
                     requests.getFirst().cursorUpdates(),
                     findOldestSchemaVersion(batchesByTable),
                     requests.getFirst().source());
-            cluster.proposer().propose(baseSnapshotId, command, callback);
+            proposer.propose(baseSnapshotId, command, callback);
           }
         };
     if (files.length == 0) {
@@ -71,12 +88,11 @@ final class GroupWriter {
       int fileIndex = i;
       executor.execute(
           () -> {
-            long randomId = cluster.environment().nextRandomLong();
+            long randomId = environment.nextRandomLong();
             try {
               files[fileIndex] =
-                  SmallFiles.write(
-                      cluster.lake(), batchesByTable.get(fileIndex), baseSnapshotId, randomId);
-              cluster.smallFiles().pushFile(files[fileIndex].key());
+                  SmallFiles.write(lake, batchesByTable.get(fileIndex), baseSnapshotId, randomId);
+              smallFiles.pushFile(files[fileIndex].key());
             } catch (IOException e) {
               failureLog.report("write an event file", e);
             }
@@ -92,7 +108,7 @@ final class GroupWriter {
         .flatMap(List::stream)
         .mapToInt(batch -> batch.rows().table().schemaVersion())
         .min()
-        .orElse(cluster.lake().schema().version());
+        .orElse(lake.schema().version());
   }
 
   private static List<List<RequestBatch>> groupByTable(List<IngestRequest> requests) {

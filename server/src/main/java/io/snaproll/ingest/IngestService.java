@@ -1,9 +1,11 @@
 package io.snaproll.ingest;
 
 import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.CursorUpdate;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Outcome;
 import io.snaproll.lake.SourceCommit;
 import io.snaproll.runtime.Environment;
@@ -71,7 +73,8 @@ public final class IngestService {
     }
   }
 
-  private final Cluster cluster;
+  private final Lake lake;
+  private final LogFollower log;
   private final Environment environment;
 
   /** The requests in the queue and in flight, whose files take at most as much as their rows. */
@@ -100,11 +103,18 @@ public final class IngestService {
   }
 
   IngestService(Cluster cluster, MemoryAccount memory) {
-    this.cluster = cluster;
+    lake = cluster.lake();
+    log = cluster.log();
     reservation = memory.openReservation(MemoryPool.WRITES, IngestService.class);
     environment = cluster.environment();
-    writer = new GroupWriter(cluster);
-    lag = new VisibilityLag(cluster);
+    writer =
+        new GroupWriter(
+            cluster.environment(),
+            cluster.lake(),
+            cluster.log(),
+            cluster.proposer(),
+            cluster.smallFiles());
+    lag = new VisibilityLag(cluster.environment(), cluster.lake(), cluster.log(), cluster.peers());
     interval = new CommitInterval(environment.monotonicMillis());
     executor = environment.createExecutor("ingest", 1);
     acknowledgements =
@@ -140,7 +150,7 @@ public final class IngestService {
       List<CursorUpdate> cursorUpdates,
       @Nullable SourceCommit source) {
     for (RowBatch batch : source == null ? batches : List.<RowBatch>of()) {
-      String refusal = cluster.state().getSources().findWriteRefusal(batch.table());
+      String refusal = log.getState().getSources().findWriteRefusal(batch.table());
       if (refusal != null) {
         return CompletableFuture.failedFuture(RequestException.invalid(refusal));
       }
@@ -191,7 +201,7 @@ public final class IngestService {
     Outcome.Refused conflict =
         request.cursorUpdates().isEmpty()
             ? null
-            : cluster.state().findCursorConflict(request.cursorUpdates());
+            : log.getState().findCursorConflict(request.cursorUpdates());
     if (conflict == null) {
       addToGroup(request);
     } else if (!request.cursorUpdates().getFirst().name().startsWith(CursorUpdate.LOAD_FENCE_PREFIX)
@@ -247,7 +257,7 @@ public final class IngestService {
     if (group.awaitedInterval && group.startMillis >= interval.getEndMillis()) {
       interval.recordWait(group.requests.size(), group.requests.getLast().submitMillis());
     }
-    boolean hasOperators = cluster.lake().getBucketLayout().countOperatorBuckets() > 0;
+    boolean hasOperators = lake.getBucketLayout().countOperatorBuckets() > 0;
     interval.recordStart(group.startMillis, hasOperators ? lag.getWindow().getRowsPerSecond() : 0);
   }
 
@@ -288,7 +298,7 @@ public final class IngestService {
     }
     return inFlightGroups.getLast().isOversized()
         || environment.monotonicMillis() - inFlightGroups.getLast().startMillis
-            >= Math.max(SLOW_GROUP_MILLIS, cluster.lake().store().getBatchIntervalMillis());
+            >= Math.max(SLOW_GROUP_MILLIS, lake.store().getBatchIntervalMillis());
   }
 
   /**

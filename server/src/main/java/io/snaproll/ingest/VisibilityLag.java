@@ -2,14 +2,17 @@ package io.snaproll.ingest;
 
 import static java.util.Objects.requireNonNull;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.Peers;
 import io.snaproll.cluster.Peers.ServeProgress;
 import io.snaproll.cluster.PipelineProgress;
 import io.snaproll.ingest.AdmissionWindow.Lag;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.Snapshot;
+import io.snaproll.runtime.Environment;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import java.util.List;
@@ -32,17 +35,23 @@ final class VisibilityLag {
   /** Half of the staleness at which a restore has caught up. */
   private static final long MAX_UNTHROTTLED_REPLAY_AGE_MILLIS = 500;
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Peers peers;
   private final PipelineProgress pipeline;
   private final CatchUpBudget catchUpBudget = new CatchUpBudget();
   private final AdmissionWindow window;
   private long laggingSnapshotId = -1;
   private long laggingSinceMillis;
 
-  VisibilityLag(Cluster cluster) {
-    this.cluster = cluster;
-    pipeline = new PipelineProgress(cluster.lake(), cluster::state, cluster.peers());
-    window = new AdmissionWindow(cluster.environment().monotonicMillis());
+  VisibilityLag(Environment environment, Lake lake, LogFollower log, Peers peers) {
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
+    this.peers = peers;
+    pipeline = new PipelineProgress(lake, log::getState, peers);
+    window = new AdmissionWindow(environment.monotonicMillis());
   }
 
   AdmissionWindow getWindow() {
@@ -51,12 +60,11 @@ final class VisibilityLag {
 
   /** Returns how many more rows fit the window; negative if it is exceeded. */
   long computeFreeRowCount() {
-    LakeState state = cluster.state();
+    LakeState state = log.getState();
     Snapshot latest = state.getLatest();
     Lag lag = measureLag(state, latest);
     return Math.min(
-        window.computeFreeRowCount(
-            cluster.environment().monotonicMillis(), latest.totalRowCount(), lag),
+        window.computeFreeRowCount(environment.monotonicMillis(), latest.totalRowCount(), lag),
         computeCatchUpRowCount(state, latest));
   }
 
@@ -79,8 +87,8 @@ final class VisibilityLag {
    */
   long findMaxAcknowledgeableId() {
     long completeId =
-        findCompleteSnapshotId(listProgress(cluster.state(), _ -> true), Long.MAX_VALUE);
-    return cluster.log().wasNewestWithin(completeId, AdmissionWindow.MAX_AGE_MILLIS)
+        findCompleteSnapshotId(listProgress(log.getState(), _ -> true), Long.MAX_VALUE);
+    return log.wasNewestWithin(completeId, AdmissionWindow.MAX_AGE_MILLIS)
         ? Long.MAX_VALUE
         : completeId;
   }
@@ -90,12 +98,12 @@ final class VisibilityLag {
    * The age of the views cannot show that before the merge has begun.
    */
   long findFirstExpensiveId() {
-    LakeState state = cluster.state();
+    LakeState state = log.getState();
     long completeId =
         findCompleteSnapshotId(listProgress(state, _ -> true), state.getLatest().id());
     Snapshot snapshot;
     for (long id = completeId + 1; (snapshot = state.findSnapshot(id)) != null; id++) {
-      Schema schema = cluster.lake().schema();
+      Schema schema = lake.schema();
       long evaluationCount = 0;
       for (Snapshot.CommittedFile committed : snapshot.files()) {
         Table table = schema.tables().get(committed.file().tableId());
@@ -126,21 +134,20 @@ final class VisibilityLag {
   private List<ServeProgress> listProgress(LakeState state, Predicate<Member> filter) {
     return state.getMembership().listMembers(Member.Role.SERVE).stream()
         .filter(filter)
-        .map(cluster.peers()::getServeProgress)
+        .map(peers::getServeProgress)
         .filter(ServeProgress::hasCaughtUp)
         .toList();
   }
 
   /** The age stops growing while the lake is unreachable, so a write fails with that cause. */
   private long measureAgeMillis(long visibleId) {
-    return cluster.log().getStalenessMillis(visibleId)
-        - cluster.log().getStalenessMillis(Long.MAX_VALUE);
+    return log.getStalenessMillis(visibleId) - log.getStalenessMillis(Long.MAX_VALUE);
   }
 
   /** A shard without a live replica does not count: events are saved while serving is down. */
   private long findCompleteSnapshotId(List<ServeProgress> progresses, long latestId) {
     long completeId = latestId;
-    for (int shardId = 0; shardId < cluster.lake().config().shardCount(); shardId++) {
+    for (int shardId = 0; shardId < lake.config().shardCount(); shardId++) {
       long bestId = -1;
       for (ServeProgress progress : progresses) {
         if (progress.hasShard(shardId)) {
@@ -170,7 +177,7 @@ final class VisibilityLag {
 
   /** Log time stops while ingest is held, so {@link #isNear} cannot detect a stalled replica. */
   private boolean isStalled(long snapshotId) {
-    long nowMillis = cluster.environment().monotonicMillis();
+    long nowMillis = environment.monotonicMillis();
     if (snapshotId != laggingSnapshotId) {
       laggingSnapshotId = snapshotId;
       laggingSinceMillis = nowMillis;

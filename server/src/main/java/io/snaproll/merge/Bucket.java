@@ -2,16 +2,21 @@ package io.snaproll.merge;
 
 import static java.util.Objects.requireNonNull;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.BucketOwners;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.OwnMembership;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.EventFile;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
+import io.snaproll.lake.Member;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.KeyIndexFactory;
+import io.snaproll.runtime.Environment;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.function.Consumer;
@@ -32,7 +37,12 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
   private static final long DOWNLOAD_BYTES_PER_EVENT = 100;
 
   private final MergeContext context;
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Member self;
+  private final OwnMembership ownMembership;
+  private final BucketOwners bucketOwners;
   private final KeyIndexFactory factory;
   private final int bucketId;
   private final long discoveryEndMillis;
@@ -60,7 +70,12 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
     this.bucketId = bucketId;
     this.openListener = openListener;
     discoveryEndMillis = context.getNowMillis() + PEER_DISCOVERY_MILLIS;
-    cluster = context.cluster();
+    environment = context.environment();
+    lake = context.lake();
+    log = context.log();
+    self = context.self();
+    ownMembership = context.ownMembership();
+    bucketOwners = context.bucketOwners();
   }
 
   @Nullable BucketReplica findReplica() {
@@ -100,12 +115,11 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
   boolean isLagging() {
     return isAssigned()
         && !context.isCaughtUp(getSnapshotId())
-        && !cluster.lake().getBucketLayout().isPending(bucketId);
+        && !lake.getBucketLayout().isPending(bucketId);
   }
 
   boolean isAssigned() {
-    return MergeContext.getOwnerIds(cluster, bucketId).contains(cluster.self().nodeId())
-        || mustReplaceOwners();
+    return bucketOwners.getOwnerIds(bucketId).contains(self.nodeId()) || mustReplaceOwners();
   }
 
   /**
@@ -113,10 +127,10 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
    * placement cannot change. It then merges the other buckets too.
    */
   private boolean mustReplaceOwners() {
-    return !cluster.isMember()
-        && cluster.isActingMember()
+    return !ownMembership.isMember()
+        && ownMembership.isActingMember()
         && context.getNowMillis() > discoveryEndMillis
-        && MergeContext.listLiveOwners(cluster, bucketId).isEmpty();
+        && bucketOwners.listLiveOwners(bucketId).isEmpty();
   }
 
   /** Takes the next step toward the placement. */
@@ -175,10 +189,7 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
         context.coordinator(),
         () -> {
           boolean isMissing =
-              new ChangeLog(
-                          cluster.lake(),
-                          bucketId,
-                          BufferLimits.of(cluster.environment(), cluster.lake()).replicaBytes())
+              new ChangeLog(lake, bucketId, BufferLimits.of(environment, lake).replicaBytes())
                       .read(position)
                   == null;
           return () -> {
@@ -208,13 +219,13 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
     return isHandedOver()
         || (!hasCaughtUp
             && !isAssigned()
-            && cluster.isMember()
+            && ownMembership.isMember()
             && context.countRestoredOwners(bucketId) > 0);
   }
 
   /** A node that is not a member keeps its indexes, because it is about to join. */
   boolean isHandedOver() {
-    return !isAssigned() && cluster.isMember() && context.areOwnersRestored(bucketId);
+    return !isAssigned() && ownMembership.isMember() && context.areOwnersRestored(bucketId);
   }
 
   /** Returns the newest snapshot whose checkpoint a new replica may start from. */
@@ -229,7 +240,7 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
 
   private void handleIndexFailure(@Nullable IOException failure) {
     if (failure != null) {
-      context.cluster().environment().recordJobFailure();
+      context.environment().recordJobFailure();
       LOG.atWarn()
           .addKeyValue("bucket_id", bucketId)
           .addKeyValue("error", failure)
@@ -283,8 +294,7 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
       factory.destroy(bucketId);
       return restoreIndex(latestSnapshotId);
     }
-    long checkpointId =
-        new IndexCheckpoints(cluster.lake(), bucketId).findRestorePoint(latestSnapshotId);
+    long checkpointId = new IndexCheckpoints(lake, bucketId).findRestorePoint(latestSnapshotId);
     if (checkpointId > index.getSnapshotId()) {
       index.restore(
           checkpointId,
@@ -310,7 +320,7 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
 
   /** Counts each pack that overlaps the range in full, because a replay fetches all of it. */
   private long estimateEventCount(long firstSnapshotId, long lastSnapshotId) {
-    LakeState state = cluster.state();
+    LakeState state = log.getState();
     long eventCount = 0;
     for (long id = firstSnapshotId; id <= lastSnapshotId; id++) {
       // In this order: a snapshot leaves the state only after it has been packed.
@@ -328,7 +338,7 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
 
   private boolean isFromThisHistory(KeyIndex local) throws IOException {
     try {
-      return HistoryAnchor.matches(local, cluster.lake(), cluster.state());
+      return HistoryAnchor.matches(local, lake, log.getState());
     } catch (CorruptDataException e) {
       return false;
     }

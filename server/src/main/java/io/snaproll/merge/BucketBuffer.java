@@ -1,6 +1,8 @@
 package io.snaproll.merge;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.lake.Lake;
+import io.snaproll.runtime.Environment;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -16,7 +18,9 @@ final class BucketBuffer {
   private static final long LAKE_READ_DELAY_MILLIS = 500;
 
   private final ChangeSubscription.Context context;
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
   private final int bucketId;
   private final Runnable lakeReadListener;
   private final ChangeLog changeLog;
@@ -40,13 +44,11 @@ final class BucketBuffer {
     this.context = context;
     this.bucketId = bucketId;
     this.lakeReadListener = lakeReadListener;
-    cluster = context.cluster();
-    changeLog =
-        new ChangeLog(
-            cluster.lake(),
-            bucketId,
-            BufferLimits.of(cluster.environment(), cluster.lake()).replicaBytes());
-    maxSizeBytes = BufferLimits.of(cluster.environment(), cluster.lake()).subscriptionBytes();
+    environment = context.environment();
+    lake = context.lake();
+    log = context.log();
+    changeLog = new ChangeLog(lake, bucketId, BufferLimits.of(environment, lake).replicaBytes());
+    maxSizeBytes = BufferLimits.of(environment, lake).subscriptionBytes();
     end = ChangePosition.startOf(firstSnapshotId);
     takenEnd = end;
     latestTailStart = end;
@@ -89,7 +91,7 @@ final class BucketBuffer {
   boolean hasPermanentGap() {
     return hasGap()
         && (LegacySegmentReader.isLegacyPosition(end)
-            || ErasedViews.fromCatalog(cluster.lake().catalog()).isObsolete(end));
+            || ErasedViews.fromCatalog(lake.catalog()).isObsolete(end));
   }
 
   /** Returns whether the oldest chunk is of {@code snapshotId} and has {@code endsSnapshot}. */
@@ -151,11 +153,11 @@ final class BucketBuffer {
   /** {@code extraDelayMillis} applies unless a source has dropped the next changes. */
   void readLakeIfDue(long extraDelayMillis) {
     boolean isTrimmed = needsLake() || isBehindRelay();
-    if (!isTrimmed && end.snapshotId() > cluster.state().getLatest().id()) {
+    if (!isTrimmed && end.snapshotId() > log.getState().getLatest().id()) {
       delayLakeRead();
     } else if (!readingLake
         && !isFull()
-        && cluster.environment().monotonicMillis() - (isTrimmed ? 0 : extraDelayMillis)
+        && environment.monotonicMillis() - (isTrimmed ? 0 : extraDelayMillis)
             >= nextLakeReadMillis) {
       readLake(end, needsLake());
     }
@@ -172,8 +174,7 @@ final class BucketBuffer {
           if (range == null) {
             return () -> handleMiss(position, wasTrimmed);
           }
-          ChangeRange retained =
-              range.retainShards(context.shardIds(), cluster.lake().config().shardCount());
+          ChangeRange retained = range.retainShards(context.shardIds(), lake.config().shardCount());
           return () -> {
             readingLake = false;
             add(retained);
@@ -200,6 +201,6 @@ final class BucketBuffer {
   }
 
   private void delayLakeRead() {
-    nextLakeReadMillis = cluster.environment().monotonicMillis() + LAKE_READ_DELAY_MILLIS;
+    nextLakeReadMillis = environment.monotonicMillis() + LAKE_READ_DELAY_MILLIS;
   }
 }

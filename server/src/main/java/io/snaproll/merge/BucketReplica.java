@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import io.snaproll.change.Changes;
-import io.snaproll.cluster.Cluster;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Command;
@@ -98,21 +97,20 @@ final class BucketReplica {
     this.context = context;
     this.bucketId = bucketId;
     this.index = index;
-    Cluster cluster = context.cluster();
     merger =
         isOperator()
             ? new OperatorMerger(
-                cluster.lake(), cluster.environment(), context.backfillSteps(), bucketId, index)
+                context.lake(), context.environment(), context.backfillSteps(), bucketId, index)
             : new BucketMerger(
-                cluster.lake(),
+                context.lake(),
                 context.backfillSteps(),
                 bucketId,
                 index,
                 context.staleEventCount());
-    changeLog = new ChangeLog(cluster.lake(), bucketId);
+    changeLog = new ChangeLog(context.lake(), bucketId);
     entries = merger.getEntries();
     long emptySnapshotId =
-        isOperator() ? cluster.lake().getBucketLayout().getStartSnapshotId(bucketId) : 0;
+        isOperator() ? context.lake().getBucketLayout().getStartSnapshotId(bucketId) : 0;
     tail = new ChangeTail(bucketId, Math.max(index.getSnapshotId(), emptySnapshotId));
     durableEnd = tail.getStart();
     oversizedEnd = durableEnd;
@@ -328,8 +326,7 @@ final class BucketReplica {
       long diskReadCount = entries.getDiskReadCount();
       ChangeRange range = merger.resume();
       if (!merger.isFinished()) {
-        entries.limitBackfillEntries(
-            2 * bufferBytes, context.cluster().environment().temporaryDirectory());
+        entries.limitBackfillEntries(2 * bufferBytes, context.environment().temporaryDirectory());
       }
       List<Command.ReportBackfill> reports =
           merger.listBackfillReports(range.end().snapshotId() - 1);
@@ -375,7 +372,7 @@ final class BucketReplica {
       if (hasUnfinishedMerge()) {
         writeSegment(range, () -> flushing = false);
       } else {
-        entries.sealOverlay(context.cluster().state().getLatest(), 2 * bufferBytes);
+        entries.sealOverlay(context.log().getState().getLatest(), 2 * bufferBytes);
         writeSegment(range, () -> writeIndex(range.end().snapshotId() - 1));
       }
     }
@@ -389,11 +386,11 @@ final class BucketReplica {
         && !checkpointing
         && nowMillis >= nextCheckpointMillis) {
       nextCheckpointMillis = computeNextMillis(context.checkpointIntervalMillis());
-      List<Member> owners = MergeContext.listHealthyOwners(context.cluster(), bucketId);
+      List<Member> owners = context.bucketOwners().listHealthyOwners(bucketId);
       // The first checkpoint of a new bucket uploads every run.
       boolean awaitsDownload =
-          missingBytes > 0 && context.cluster().lake().getBucketLayout().isPending(bucketId);
-      if (owners.indexOf(context.cluster().self()) == 0 && !awaitsDownload) {
+          missingBytes > 0 && context.lake().getBucketLayout().isPending(bucketId);
+      if (owners.indexOf(context.self()) == 0 && !awaitsDownload) {
         startCheckpoint();
       }
     }
@@ -407,7 +404,7 @@ final class BucketReplica {
   private void scheduleErasure() {
     Erasures erasures = getErasures();
     if (erasures.phase() == Erasures.Phase.KEY_INDEX) {
-      Table table = context.cluster().lake().schema().tables().get(erasures.last().tableId());
+      Table table = context.lake().schema().tables().get(erasures.last().tableId());
       index.scheduleErasure(
           new KeyIndex.PendingErasure(
               erasures.count(),
@@ -421,16 +418,15 @@ final class BucketReplica {
   }
 
   private Erasures getErasures() {
-    return context.cluster().lake().catalog().getErasures();
+    return context.lake().catalog().getErasures();
   }
 
   private void updateBucketCount() {
-    Cluster cluster = context.cluster();
-    BucketLayout layout = cluster.lake().getBucketLayout();
+    BucketLayout layout = context.lake().getBucketLayout();
     int newCount = layout.countBuckets() + layout.countOperatorBuckets();
     if (newCount != bucketCount) {
       bucketCount = newCount;
-      bufferBytes = BufferLimits.of(cluster.environment(), cluster.lake()).replicaBytes();
+      bufferBytes = BufferLimits.of(context.environment(), context.lake()).replicaBytes();
     }
   }
 
@@ -440,7 +436,6 @@ final class BucketReplica {
       pendingReportCount = reports.size();
       for (Command.ReportBackfill report : reports) {
         context
-            .cluster()
             .proposer()
             .propose(report, _ -> context.coordinator().execute(() -> pendingReportCount--));
       }
@@ -582,7 +577,7 @@ final class BucketReplica {
 
   private void startCheckpoint() {
     checkpointing = true;
-    IndexCheckpoints checkpoints = new IndexCheckpoints(context.cluster().lake(), bucketId);
+    IndexCheckpoints checkpoints = new IndexCheckpoints(context.lake(), bucketId);
     IoTask.submit(
         context.checkpointExecutor(),
         context.coordinator(),

@@ -1,6 +1,5 @@
 package io.snaproll.merge;
 
-import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Command;
 import org.slf4j.Logger;
@@ -25,12 +24,11 @@ final class BucketSplitter {
 
   /** Call it when the lake has a checkpoint of the bucket, whose keys take {@code sizeBytes}. */
   void proposeDueStep(long sizeBytes) {
-    Cluster cluster = context.cluster();
     // A leader of release 1 does not know the commands.
-    if (proposing || cluster.state().getRules().featureLevel() == 1) {
+    if (proposing || context.log().getState().getRules().featureLevel() == 1) {
       return;
     }
-    BucketLayout layout = cluster.lake().getBucketLayout();
+    BucketLayout layout = context.lake().getBucketLayout();
     if (layout.isPending(bucketId) && context.areOwnersRestored(bucketId)) {
       LOG.atInfo().addKeyValue("new_bucket_id", bucketId).log("Finishing the split of a bucket");
       proposeCommand(new Command.FinishSplit(bucketId));
@@ -49,7 +47,6 @@ final class BucketSplitter {
   private void proposeCommand(Command command) {
     proposing = true;
     context
-        .cluster()
         .proposer()
         .propose(command, _ -> context.coordinator().execute(() -> proposing = false));
   }

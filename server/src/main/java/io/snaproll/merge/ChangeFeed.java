@@ -1,10 +1,16 @@
 package io.snaproll.merge;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.BucketOwners;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.OwnMembership;
+import io.snaproll.cluster.Peers;
 import io.snaproll.cluster.RelayLinks;
+import io.snaproll.cluster.Transport;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.merge.ChangeMessages.ChunksFetched;
 import io.snaproll.merge.ChangeMessages.CommonChunksFetched;
+import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.FailureLog;
 import java.util.BitSet;
 import java.util.List;
@@ -78,27 +84,50 @@ public final class ChangeFeed {
     void close();
   }
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Transport transport;
+  private final Peers peers;
+  private final Member self;
+  private final OwnMembership ownMembership;
+  private final BucketOwners bucketOwners;
+  private final RelayLinks relayLinks;
   private final Executor readExecutor;
   private final Map<Long, ChangeSubscription> subscriptionsById = new ConcurrentHashMap<>();
 
-  public ChangeFeed(Cluster cluster) {
-    this.cluster = cluster;
+  public ChangeFeed(
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Transport transport,
+      Peers peers,
+      Member self,
+      OwnMembership ownMembership,
+      BucketOwners bucketOwners,
+      RelayLinks relayLinks) {
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
+    this.transport = transport;
+    this.peers = peers;
+    this.self = self;
+    this.ownMembership = ownMembership;
+    this.bucketOwners = bucketOwners;
+    this.relayLinks = relayLinks;
     int threadCount =
         Math.clamp(
-            cluster.environment().heapBytes() / HEAP_BYTES_PER_READ_THREAD,
+            environment.heapBytes() / HEAP_BYTES_PER_READ_THREAD,
             MIN_READ_THREAD_COUNT,
             READ_THREAD_COUNT);
-    readExecutor = cluster.environment().createExecutor("change-read", threadCount);
-    cluster.transport().register(ChunksFetched.class, Runnable::run, this::route);
-    cluster
-        .transport()
-        .register(
-            CommonChunksFetched.class,
-            Runnable::run,
-            (sender, common) -> route(sender, common.reply()));
-    if (cluster.self().isReader()) {
-      new ChangeRelay(cluster, this).start();
+    readExecutor = environment.createExecutor("change-read", threadCount);
+    transport.register(ChunksFetched.class, Runnable::run, this::route);
+    transport.register(
+        CommonChunksFetched.class,
+        Runnable::run,
+        (sender, common) -> route(sender, common.reply()));
+    if (self.isReader()) {
+      new ChangeRelay(environment, lake, log, transport, relayLinks, this).start();
     }
   }
 
@@ -127,18 +156,25 @@ public final class ChangeFeed {
       Executor executor,
       Runnable listener) {
     // Random, so that a reply to an earlier process at this address matches no subscription.
-    long subscriptionId = cluster.environment().nextRandomLong();
+    long subscriptionId = environment.nextRandomLong();
     ChangeSubscription subscription =
         new ChangeSubscription(
             new ChangeSubscription.Context(
-                cluster,
+                environment,
+                lake,
+                log,
+                transport,
+                peers,
+                self,
+                ownMembership,
+                bucketOwners,
                 subscriptionId,
                 (BitSet) shardIds.clone(),
                 maxStage,
                 relay,
                 executor,
                 readExecutor,
-                new FailureLog(cluster.environment())),
+                new FailureLog(environment)),
             firstSnapshotId,
             listener,
             () -> subscriptionsById.remove(subscriptionId));
@@ -149,9 +185,9 @@ public final class ChangeFeed {
 
   /** A relay feeds its own shards too, so that it receives each change once. */
   private @Nullable Member findNearestRelay() {
-    RelayLinks links = cluster.relayLinks();
+    RelayLinks links = relayLinks;
     return links.findUpstream() != null && !links.listSubscribers().isEmpty()
-        ? cluster.self()
+        ? self
         : links.findRelay();
   }
 

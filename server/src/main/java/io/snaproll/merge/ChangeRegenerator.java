@@ -54,7 +54,7 @@ final class ChangeRegenerator {
   void advance() {
     if (!requestedSnapshotIds.isEmpty()
         && (isIdle()
-            || context.cluster().state().findQueryableCommitTime(lastSnapshotId).isEmpty())) {
+            || context.log().getState().findQueryableCommitTime(lastSnapshotId).isEmpty())) {
       requestedSnapshotIds.clear();
       lastSnapshotId = 0;
     }
@@ -70,7 +70,7 @@ final class ChangeRegenerator {
 
   private boolean isIdle() {
     return context.getNowMillis() - lastActiveMillis > IDLE_TIMEOUT_MILLIS
-        && context.cluster().state().getRebuilds().isEmpty();
+        && context.log().getState().getRebuilds().isEmpty();
   }
 
   final class ScratchBucket extends Bucket {

@@ -1,6 +1,10 @@
 package io.snaproll.merge;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.RelayLinks;
+import io.snaproll.cluster.Transport;
+import io.snaproll.lake.Lake;
+import io.snaproll.runtime.Environment;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +25,10 @@ final class ChangeRelay {
   /** A new subscription starts this far back, where the readers of a failed relay have stopped. */
   private static final long BACKLOG_MILLIS = 1_500;
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final RelayLinks relayLinks;
   private final ChangeFeed feed;
   private final Executor executor;
   private final ChangeServer server;
@@ -29,33 +36,42 @@ final class ChangeRelay {
   private final Map<Integer, ChangeTail> tailsByBucketId = new HashMap<>();
   private @Nullable ChangeSubscription subscription;
 
-  ChangeRelay(Cluster cluster, ChangeFeed feed) {
-    this.cluster = cluster;
+  ChangeRelay(
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Transport transport,
+      RelayLinks relayLinks,
+      ChangeFeed feed) {
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
+    this.relayLinks = relayLinks;
     this.feed = feed;
-    executor = cluster.environment().createExecutor("relay", 1);
-    maxTailBytes = BufferLimits.of(cluster.environment(), cluster.lake()).replicaBytes();
-    server = new ChangeServer(cluster, this::openTail);
+    executor = environment.createExecutor("relay", 1);
+    maxTailBytes = BufferLimits.of(environment, lake).replicaBytes();
+    server = new ChangeServer(environment, lake, log, transport, this::openTail);
   }
 
   void start() {
     server.start(executor);
-    cluster.environment().repeat(TICK_INTERVAL_MILLIS, executor, this::closeIfIdle);
+    environment.repeat(TICK_INTERVAL_MILLIS, executor, this::closeIfIdle);
   }
 
   private @Nullable ChangeTail openTail(int bucketId) {
     if (subscription == null) {
-      long snapshotId = cluster.state().getLatest().id();
-      while (snapshotId > 0 && cluster.log().wasNewestWithin(snapshotId - 1, BACKLOG_MILLIS)) {
+      long snapshotId = log.getState().getLatest().id();
+      while (snapshotId > 0 && log.wasNewestWithin(snapshotId - 1, BACKLOG_MILLIS)) {
         snapshotId--;
       }
       BitSet shardIds = new BitSet();
-      shardIds.set(0, cluster.lake().config().shardCount());
+      shardIds.set(0, lake.config().shardCount());
       subscription =
           feed.subscribe(
               shardIds,
               ChangeFeed.LAST_STAGE,
               snapshotId + 1,
-              cluster.relayLinks()::findRelay,
+              relayLinks::findRelay,
               executor,
               this::forward);
       subscription.takeRanges().forEach(this::getTail);
@@ -78,7 +94,7 @@ final class ChangeRelay {
       closeSubscription();
       return;
     }
-    long nowMillis = cluster.environment().monotonicMillis();
+    long nowMillis = environment.monotonicMillis();
     List<ChangeRange> ranges = subscription.takeRanges();
     ranges.forEach(range -> getTail(range).append(range, nowMillis));
     server.answerPendingFetches();

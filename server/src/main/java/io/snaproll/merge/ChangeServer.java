@@ -1,6 +1,8 @@
 package io.snaproll.merge;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.Transport;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.merge.ChangeMessages.BucketRequest;
 import io.snaproll.merge.ChangeMessages.ChunksFetched;
@@ -9,6 +11,7 @@ import io.snaproll.merge.ChangeMessages.FetchChunks;
 import io.snaproll.merge.ChangeMessages.FetchCommonChunks;
 import io.snaproll.merge.ChangeMessages.RenewFetch;
 import io.snaproll.merge.ChangeMessages.TrimmedTail;
+import io.snaproll.runtime.Environment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -49,34 +52,45 @@ final class ChangeServer {
     }
   }
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Transport transport;
   private final IntFunction<@Nullable ChangeTail> tails;
   private final int shardCount;
   private final Executor sendExecutor;
   private final Map<Long, PendingFetch> fetchesBySubscriptionId = new LinkedHashMap<>();
   private long lastRequestMillis;
 
-  ChangeServer(Cluster cluster, IntFunction<@Nullable ChangeTail> tails) {
-    this.cluster = cluster;
+  ChangeServer(
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Transport transport,
+      IntFunction<@Nullable ChangeTail> tails) {
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
+    this.transport = transport;
     this.tails = tails;
-    lastRequestMillis = cluster.environment().monotonicMillis();
-    shardCount = cluster.lake().config().shardCount();
-    sendExecutor = cluster.environment().createExecutor("change-send", 1);
+    lastRequestMillis = environment.monotonicMillis();
+    shardCount = lake.config().shardCount();
+    sendExecutor = environment.createExecutor("change-send", 1);
   }
 
   /** Accepts requests on {@code executor}, which owns the tails. */
   void start(Executor executor) {
-    cluster.transport().register(FetchChunks.class, executor, this::receive);
-    cluster.transport().register(RenewFetch.class, executor, (_, renewal) -> renewFetch(renewal));
-    cluster.transport().register(FetchCommonChunks.class, executor, this::sendCommonChunks);
+    transport.register(FetchChunks.class, executor, this::receive);
+    transport.register(RenewFetch.class, executor, (_, renewal) -> renewFetch(renewal));
+    transport.register(FetchCommonChunks.class, executor, this::sendCommonChunks);
   }
 
   long getIdleMillis() {
-    return cluster.environment().monotonicMillis() - lastRequestMillis;
+    return environment.monotonicMillis() - lastRequestMillis;
   }
 
   private void sendCommonChunks(Member sender, FetchCommonChunks fetch) {
-    if (!MergeContext.hasSnapshot(cluster, fetch.lastSnapshotId(), fetch.commitTimeMillis())) {
+    if (!MergeContext.hasSnapshot(log, fetch.lastSnapshotId(), fetch.commitTimeMillis())) {
       return;
     }
     FetchChunks request = fetch.request();
@@ -100,13 +114,13 @@ final class ChangeServer {
             ChunksFetched reply =
                 new ChunksFetched(
                     request.subscriptionId(), request.requestId(), ranges, List.of(), true);
-            cluster.transport().send(sender, new CommonChunksFetched(reply));
+            transport.send(sender, new CommonChunksFetched(reply));
           });
     }
   }
 
   private void renewFetch(RenewFetch renewal) {
-    lastRequestMillis = cluster.environment().monotonicMillis();
+    lastRequestMillis = environment.monotonicMillis();
     PendingFetch fetch = fetchesBySubscriptionId.get(renewal.subscriptionId());
     if (fetch != null && fetch.request.requestId() == renewal.requestId()) {
       fetch.receiveMillis = lastRequestMillis;
@@ -115,11 +129,10 @@ final class ChangeServer {
   }
 
   private void receive(Member sender, FetchChunks request) {
-    lastRequestMillis = cluster.environment().monotonicMillis();
+    lastRequestMillis = environment.monotonicMillis();
     PendingFetch previous = fetchesBySubscriptionId.get(request.subscriptionId());
     if (previous == null || previous.request.requestId() < request.requestId()) {
-      PendingFetch fetch =
-          new PendingFetch(sender, request, cluster.environment().monotonicMillis());
+      PendingFetch fetch = new PendingFetch(sender, request, environment.monotonicMillis());
       if (sendNewChunks(fetch, fetch.receiveMillis)) {
         fetchesBySubscriptionId.remove(request.subscriptionId());
       } else {
@@ -129,7 +142,7 @@ final class ChangeServer {
   }
 
   void answerPendingFetches() {
-    long nowMillis = cluster.environment().monotonicMillis();
+    long nowMillis = environment.monotonicMillis();
     fetchesBySubscriptionId
         .values()
         .removeIf(
@@ -143,7 +156,7 @@ final class ChangeServer {
     FetchChunks request = fetch.request;
     List<ChangeRange> ranges = new ArrayList<>();
     List<TrimmedTail> trimmedTails = new ArrayList<>();
-    int bucketCount = cluster.lake().getBucketLayout().countBuckets();
+    int bucketCount = lake.getBucketLayout().countBuckets();
     long replyBytes = 0;
     boolean mustRedirect = false;
     for (int i = 0; i < fetch.positions.length; i++) {
@@ -183,7 +196,7 @@ final class ChangeServer {
           ChunksFetched reply =
               new ChunksFetched(
                   request.subscriptionId(), request.requestId(), ranges, trimmedTails, endsFetch);
-          cluster.transport().send(fetch.sender, reply);
+          transport.send(fetch.sender, reply);
         });
     return endsFetch;
   }

@@ -1,8 +1,11 @@
 package io.snaproll.merge;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.BucketOwners;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.Peers;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
+import io.snaproll.runtime.Environment;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
@@ -26,15 +29,28 @@ final class ChangeSources {
 
   private static final long MAX_SOURCE_LAG_MILLIS = 1_000;
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final LogFollower log;
+  private final Peers peers;
+  private final Member self;
+  private final BucketOwners bucketOwners;
 
   /** By bucket id, the most that any replica had merged at the previous choice. */
   private final Int2LongMap availableSnapshotIds = new Int2LongOpenHashMap();
 
   private final Int2LongMap redundancyEndMillis = new Int2LongOpenHashMap();
 
-  ChangeSources(Cluster cluster) {
-    this.cluster = cluster;
+  ChangeSources(
+      Environment environment,
+      LogFollower log,
+      Peers peers,
+      Member self,
+      BucketOwners bucketOwners) {
+    this.environment = environment;
+    this.log = log;
+    this.peers = peers;
+    this.self = self;
+    this.bucketOwners = bucketOwners;
     redundancyEndMillis.defaultReturnValue(Long.MIN_VALUE);
   }
 
@@ -43,17 +59,14 @@ final class ChangeSources {
    * message's delay, with the first snapshot that each bucket lacks.
    */
   Map<Member, BitSet> choose(Map<Integer, Long> nextSnapshotIds) {
-    Membership membership = cluster.state().getMembership();
+    Membership membership = log.getState().getMembership();
     List<Member> servers = membership.listMembers(Member.Role.SERVE);
     List<Member> mergers =
-        membership.listMembers(Member.Role.MERGE).stream()
-            .map(cluster.peers()::resolveProcess)
-            .toList();
+        membership.listMembers(Member.Role.MERGE).stream().map(peers::resolveProcess).toList();
     // A fixed order needs few sources, and its reverse gives each replica half of the servers.
-    mergers =
-        new ArrayList<>(servers.indexOf(cluster.self()) % 2 == 0 ? mergers : mergers.reversed());
-    mergers.sort(Comparator.comparing(member -> !member.equals(cluster.self())));
-    long nowMillis = cluster.environment().monotonicMillis();
+    mergers = new ArrayList<>(servers.indexOf(self) % 2 == 0 ? mergers : mergers.reversed());
+    mergers.sort(Comparator.comparing(member -> !member.equals(self)));
+    long nowMillis = environment.monotonicMillis();
     Map<Member, BitSet> bucketIdsBySource = new LinkedHashMap<>();
     for (Map.Entry<Integer, Long> next : nextSnapshotIds.entrySet()) {
       int bucketId = next.getKey();
@@ -61,7 +74,7 @@ final class ChangeSources {
           || next.getValue() <= availableSnapshotIds.get(bucketId)) {
         redundancyEndMillis.put(bucketId, nowMillis + REDUNDANCY_MILLIS);
       }
-      List<String> ownerIds = MergeContext.getOwnerIds(cluster, bucketId);
+      List<String> ownerIds = bucketOwners.getOwnerIds(bucketId);
       boolean isRedundant = nowMillis < redundancyEndMillis.get(bucketId);
       for (Member source : chooseForBucket(bucketId, mergers, ownerIds, isRedundant)) {
         bucketIdsBySource.computeIfAbsent(source, _ -> new BitSet()).set(bucketId);
@@ -76,15 +89,13 @@ final class ChangeSources {
     Member preferred = null;
     availableSnapshotIds.put(bucketId, -1);
     for (Member member : mergers) {
-      long snapshotId = cluster.peers().getMergeProgress(member).getSnapshotId(bucketId);
+      long snapshotId = peers.getMergeProgress(member).getSnapshotId(bucketId);
       boolean isOwner = ownerIds.contains(member.nodeId());
       if (isOwner || snapshotId >= 0) {
         replicas.add(member);
         availableSnapshotIds.mergeLong(bucketId, snapshotId, Math::max);
       }
-      if (preferred == null
-          && isOwner
-          && cluster.log().wasNewestWithin(snapshotId, MAX_SOURCE_LAG_MILLIS)) {
+      if (preferred == null && isOwner && log.wasNewestWithin(snapshotId, MAX_SOURCE_LAG_MILLIS)) {
         preferred = member;
       }
     }

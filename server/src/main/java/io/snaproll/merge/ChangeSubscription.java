@@ -5,8 +5,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import io.snaproll.change.Changes;
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.BucketOwners;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.OwnMembership;
+import io.snaproll.cluster.Peers;
+import io.snaproll.cluster.Transport;
 import io.snaproll.lake.BucketLayout;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.merge.ChangeMessages.BucketRequest;
@@ -16,6 +21,7 @@ import io.snaproll.merge.ChangeMessages.FetchCommonChunks;
 import io.snaproll.merge.ChangeMessages.RegenerateChunks;
 import io.snaproll.merge.ChangeMessages.RenewFetch;
 import io.snaproll.merge.ChangeMessages.TrimmedTail;
+import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.FailureLog;
 import io.snaproll.runtime.Trigger;
 import java.util.ArrayList;
@@ -42,7 +48,14 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   private static final long RELAY_TIMEOUT_MILLIS = 5_000;
 
   record Context(
-      Cluster cluster,
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Transport transport,
+      Peers peers,
+      Member self,
+      OwnMembership ownMembership,
+      BucketOwners bucketOwners,
       long subscriptionId,
       BitSet shardIds,
       int maxStage,
@@ -54,7 +67,14 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   private record PendingFetch(long requestId, long sendMillis, BitSet bucketIds) {}
 
   private final Context context;
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Transport transport;
+  private final Peers peers;
+  private final Member self;
+  private final OwnMembership ownMembership;
+  private final BucketOwners bucketOwners;
   private final Runnable listener;
   private final Runnable closeListener;
   private final Trigger refetchTrigger;
@@ -84,8 +104,15 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
     this.context = context;
     this.listener = listener;
     this.closeListener = closeListener;
-    cluster = context.cluster();
-    sources = new ChangeSources(cluster);
+    environment = context.environment();
+    lake = context.lake();
+    log = context.log();
+    transport = context.transport();
+    peers = context.peers();
+    self = context.self();
+    ownMembership = context.ownMembership();
+    bucketOwners = context.bucketOwners();
+    sources = new ChangeSources(environment, log, peers, self, bucketOwners);
     nextSnapshotId = firstSnapshotId;
     refetchTrigger = new Trigger(context.executor(), this::replaceFetches);
     this.firstSnapshotId = firstSnapshotId;
@@ -137,7 +164,7 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
       }
     }
     nextOrderedBucketId = 0;
-    nextSnapshotId = cluster.lake().config().findSuccessorId(snapshotId);
+    nextSnapshotId = lake.config().findSuccessorId(snapshotId);
     return new OperatorMerger.Input(snapshotId, changeArrays, true);
   }
 
@@ -185,7 +212,7 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
       addBuffers();
       chooseSources();
       requestChanges();
-      cluster.environment().schedule(TICK_INTERVAL_MILLIS, context.executor(), this::tick);
+      environment.schedule(TICK_INTERVAL_MILLIS, context.executor(), this::tick);
     }
   }
 
@@ -203,7 +230,7 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
 
   private void chooseSources() {
     Member relay = startedOnUnwritableLake() ? null : context.relay().get();
-    hasLiveRelay = relay != null && cluster.peers().hasContact(relay);
+    hasLiveRelay = relay != null && peers.hasContact(relay);
     BitSet relayedIds = new BitSet();
     for (BucketBuffer buffer : buffers) {
       relayedIds.set(buffer.getBucketId(), relay != null && !buffer.needsMergeNode());
@@ -226,8 +253,8 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
 
   private void addBuffers() {
     // In this order: a layout is published before its snapshot.
-    coveredSnapshotId = cluster.state().getLatest().id() + 1;
-    BucketLayout layout = cluster.lake().getBucketLayout();
+    coveredSnapshotId = log.getState().getLatest().id() + 1;
+    BucketLayout layout = lake.getBucketLayout();
     int stageCount = Math.min(context.maxStage(), layout.stageSnapshotIds().size());
     if (buffers.size()
         < layout.countActiveBuckets(coveredSnapshotId) + stageCount * layout.initialCount()) {
@@ -242,7 +269,8 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   private void addBuffer(int bucketId, long firstChangeSnapshotId) {
     long startId = Math.max(firstSnapshotId, firstChangeSnapshotId);
     buffersById.put(bucketId, new BucketBuffer(context, bucketId, startId, this::handleLakeRead));
-    comparisonsById.put(bucketId, new ReplicaComparison(cluster, context.executor()));
+    comparisonsById.put(
+        bucketId, new ReplicaComparison(environment, lake, log, context.executor()));
   }
 
   private void subscribeToNewBuckets() {
@@ -281,12 +309,12 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
     long snapshotId = position.snapshotId();
     List<Member> owners =
         lastSnapshotId == ChangeFeed.END_OF_LOG
-            ? MergeContext.listLiveOwners(cluster, bucketId)
-            : MergeContext.listHealthyOwners(cluster, bucketId);
+            ? bucketOwners.listLiveOwners(bucketId)
+            : bucketOwners.listHealthyOwners(bucketId);
     for (Member owner : owners) {
-      long mergedId = cluster.peers().getMergeProgress(owner).getSnapshotId(bucketId);
+      long mergedId = peers.getMergeProgress(owner).getSnapshotId(bucketId);
       if ((mergedId >= 0 && mergedId < snapshotId) || owner.equals(owners.getLast())) {
-        cluster.transport().send(owner, new RegenerateChunks(bucketId, position, lastSnapshotId));
+        transport.send(owner, new RegenerateChunks(bucketId, position, lastSnapshotId));
         return;
       }
     }
@@ -320,7 +348,7 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
       if (endsFetch) {
         pendingFetches.remove(sender);
         requestChanges();
-      } else if (!sender.region().equals(cluster.self().region())) {
+      } else if (!sender.region().equals(self.region())) {
         renewFetchIfDue(sender, pending);
       }
     }
@@ -330,14 +358,12 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   }
 
   private void renewFetchIfDue(Member source, PendingFetch pending) {
-    long nowMillis = cluster.environment().monotonicMillis();
+    long nowMillis = environment.monotonicMillis();
     if (nowMillis - pending.sendMillis() >= TICK_INTERVAL_MILLIS
         && pending.bucketIds().equals(bucketIdsBySource.get(source))) {
       pendingFetches.put(
           source, new PendingFetch(pending.requestId(), nowMillis, pending.bucketIds()));
-      cluster
-          .transport()
-          .send(source, new RenewFetch(context.subscriptionId(), pending.requestId()));
+      transport.send(source, new RenewFetch(context.subscriptionId(), pending.requestId()));
     }
   }
 
@@ -359,7 +385,7 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   private void requestChanges() {
     // A relay reads the lake for all of its subscribers when the merge nodes are silent.
     buffers.forEach(buffer -> buffer.readLakeIfDue(hasLiveRelay ? RELAY_TIMEOUT_MILLIS : 0));
-    long nowMillis = cluster.environment().monotonicMillis();
+    long nowMillis = environment.monotonicMillis();
     pendingFetches
         .values()
         .removeIf(fetch -> nowMillis - fetch.sendMillis() >= FETCH_TIMEOUT_MILLIS);
@@ -375,17 +401,16 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
 
   /** Such a process may be admitted by no peer, and its relay may be one too. */
   private boolean startedOnUnwritableLake() {
-    return !cluster.isMember() && cluster.isActingMember();
+    return !ownMembership.isMember() && ownMembership.isActingMember();
   }
 
   private void sendFetch(Member source, FetchChunks request) {
-    if (startedOnUnwritableLake() && !cluster.peers().hasContact(source)) {
-      Snapshot latest = cluster.state().getLatest();
-      cluster
-          .transport()
-          .send(source, new FetchCommonChunks(request, latest.id(), latest.commitTimeMillis()));
+    if (startedOnUnwritableLake() && !peers.hasContact(source)) {
+      Snapshot latest = log.getState().getLatest();
+      transport.send(
+          source, new FetchCommonChunks(request, latest.id(), latest.commitTimeMillis()));
     } else {
-      cluster.transport().send(source, request);
+      transport.send(source, request);
     }
   }
 

@@ -1,11 +1,13 @@
 package io.snaproll.merge;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.datafile.EventReader;
 import io.snaproll.lake.datafile.SmallFiles;
+import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.MemoryAccount;
 import io.snaproll.runtime.MemoryPool;
 import io.snaproll.schema.RowBatch;
@@ -41,7 +43,10 @@ final class EventPrefetcher {
   private static final int MERGED_ROW_COPY_COUNT = 2;
 
   private final MergeContext context;
-  private final Cluster cluster;
+  private final Environment environment;
+  private final MemoryAccount memoryAccount;
+  private final Lake lake;
+  private final LogFollower log;
   private final BufferLimits limits;
   private final MemoryAccount.Reservation largeBatchReservation;
   private final long targetBatchBytes;
@@ -60,10 +65,12 @@ final class EventPrefetcher {
 
   EventPrefetcher(MergeContext context, long firstSnapshotId) {
     this.context = context;
-    cluster = context.cluster();
-    limits = BufferLimits.of(cluster.environment(), cluster.lake());
-    largeBatchReservation =
-        cluster.memory().openReservation(MemoryPool.WRITES, EventPrefetcher.class);
+    environment = context.environment();
+    memoryAccount = context.memoryAccount();
+    lake = context.lake();
+    log = context.log();
+    limits = BufferLimits.of(environment, lake);
+    largeBatchReservation = memoryAccount.openReservation(MemoryPool.WRITES, EventPrefetcher.class);
     targetBatchBytes = limits.prefetchBytes() / BATCHES_PER_BUFFER;
     maxBufferedBytes =
         Math.clamp(
@@ -109,7 +116,7 @@ final class EventPrefetcher {
   }
 
   void startReads(MergeContext.Workers workers) {
-    LakeState state = cluster.state();
+    LakeState state = log.getState();
     while (!readingPack
         && runningReadCount < MAX_RUNNING_READ_COUNT
         && canAdmit(0)
@@ -199,7 +206,7 @@ final class EventPrefetcher {
   }
 
   private long findSuccessorId(long snapshotId) {
-    return cluster.lake().config().findSuccessorId(snapshotId);
+    return lake.config().findSuccessorId(snapshotId);
   }
 
   private void retry(long snapshotId, IOException failure, Runnable retry) {
@@ -218,17 +225,16 @@ final class EventPrefetcher {
   }
 
   private SnapshotEvents read(EventReader reader, long snapshotId) throws IOException {
-    return new SnapshotLoader(
-            cluster.lake(), snapshotId, limits, cluster.environment().temporaryDirectory())
+    return new SnapshotLoader(lake, snapshotId, limits, environment.temporaryDirectory())
         .load(reader);
   }
 
   private SnapshotEvents partitionRows(long snapshotId, List<RowBatch> batches) {
-    return SnapshotEvents.partition(snapshotId, batches, cluster.lake().getBucketLayout());
+    return SnapshotEvents.partition(snapshotId, batches, lake.getBucketLayout());
   }
 
   private EventReader createReader() {
-    return new EventReader(cluster.lake(), cluster::state);
+    return new EventReader(lake, log::getState);
   }
 
   /**
@@ -266,8 +272,7 @@ final class EventPrefetcher {
     /** Decoding on the many read threads would take the processors from queries and heartbeats. */
     private void readFile(int fileIndex) {
       try {
-        SmallFiles.FetchedFile file =
-            SmallFiles.fetch(cluster.lake(), snapshot.files().get(fileIndex));
+        SmallFiles.FetchedFile file = SmallFiles.fetch(lake, snapshot.files().get(fileIndex));
         if (parts.length <= MAX_INLINE_DECODE_FILE_COUNT
             && countRows(snapshot) <= MAX_INLINE_DECODE_ROW_COUNT) {
           decodeFile(fileIndex, file);

@@ -2,8 +2,9 @@ package io.snaproll.merge;
 
 import static java.util.Objects.requireNonNull;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
 import io.snaproll.lake.BucketLayout;
+import io.snaproll.lake.Lake;
 import io.snaproll.merge.index.IndexCheckpoints;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -29,7 +30,8 @@ final class ExchangeInput implements PipelineInput {
   private static final long GAP_CHECK_INTERVAL_MILLIS = 1_000;
 
   private final MergeContext context;
-  private final Cluster cluster;
+  private final Lake lake;
+  private final LogFollower log;
   private final int stage;
   private final LongSupplier lastSnapshotId;
   private List<BucketReplica> subscribers = List.of();
@@ -49,7 +51,8 @@ final class ExchangeInput implements PipelineInput {
     this.context = context;
     this.stage = stage;
     this.lastSnapshotId = lastSnapshotId;
-    cluster = context.cluster();
+    lake = context.lake();
+    log = context.log();
     takenSnapshotId = firstSnapshotId - 1;
   }
 
@@ -101,8 +104,7 @@ final class ExchangeInput implements PipelineInput {
     BitSet destinationIds = new BitSet();
     for (BucketReplica replica : replicas) {
       destinationIds.set(
-          BucketLayout.toDestinationId(
-              replica.getBucketId(), cluster.lake().config().shardCount()));
+          BucketLayout.toDestinationId(replica.getBucketId(), lake.config().shardCount()));
     }
     // The coordinator calls beginStep after each of its tasks, so the listener has nothing to do.
     subscription =
@@ -135,7 +137,7 @@ final class ExchangeInput implements PipelineInput {
         break;
       }
       sizeBytes += countBytes(input);
-      takenSnapshotId = cluster.lake().config().findSuccessorId(input.snapshotId()) - 1;
+      takenSnapshotId = lake.config().findSuccessorId(input.snapshotId()) - 1;
     }
     return inputs;
   }
@@ -150,13 +152,11 @@ final class ExchangeInput implements PipelineInput {
       return;
     }
     nextGapCheckMillis = Long.MAX_VALUE;
-    cluster
-        .log()
-        .sync(
-            isCurrent ->
-                context
-                    .coordinator()
-                    .execute(isCurrent ? () -> findLaterCheckpoints(source) : this::delayGapCheck));
+    log.sync(
+        isCurrent ->
+            context
+                .coordinator()
+                .execute(isCurrent ? () -> findLaterCheckpoints(source) : this::delayGapCheck));
   }
 
   private void findLaterCheckpoints(ChangeSubscription source) {
@@ -170,8 +170,7 @@ final class ExchangeInput implements PipelineInput {
         () -> {
           List<BucketReplica> superseded = new ArrayList<>();
           for (int i = 0; i < waiting.size(); i++) {
-            IndexCheckpoints checkpoints =
-                new IndexCheckpoints(cluster.lake(), waiting.get(i).getBucketId());
+            IndexCheckpoints checkpoints = new IndexCheckpoints(lake, waiting.get(i).getBucketId());
             if (checkpoints.findRestorePoint(maxSnapshotIds.get(i)) > gapSnapshotId) {
               superseded.add(waiting.get(i));
             }

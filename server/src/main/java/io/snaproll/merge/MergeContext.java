@@ -1,14 +1,19 @@
 package io.snaproll.merge;
 
+import io.snaproll.cluster.BucketOwners;
 import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.OwnMembership;
+import io.snaproll.cluster.Peers;
+import io.snaproll.cluster.Proposer;
+import io.snaproll.cluster.Transport;
 import io.snaproll.lake.BackfillSteps;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
-import io.snaproll.lake.Membership;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.FailureLog;
-import java.util.ArrayList;
-import java.util.List;
+import io.snaproll.runtime.MemoryAccount;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -25,7 +30,16 @@ import java.util.function.BiFunction;
  * @param largeCompactionExecutor one thread, so that the disk holds one large temporary file
  */
 record MergeContext(
-    Cluster cluster,
+    Environment environment,
+    MemoryAccount memoryAccount,
+    Lake lake,
+    LogFollower log,
+    Proposer proposer,
+    Transport transport,
+    Peers peers,
+    Member self,
+    OwnMembership ownMembership,
+    BucketOwners bucketOwners,
     ChangeFeed feed,
     BackfillSteps backfillSteps,
     Purpose purpose,
@@ -79,7 +93,16 @@ record MergeContext(
       long maxBucketBytes) {
     Environment environment = cluster.environment();
     return new MergeContext(
-        cluster,
+        cluster.environment(),
+        cluster.memory(),
+        cluster.lake(),
+        cluster.log(),
+        cluster.proposer(),
+        cluster.transport(),
+        cluster.peers(),
+        cluster.self(),
+        cluster.ownMembership(),
+        cluster.bucketOwners(),
         feed,
         new BackfillSteps(cluster.lake().store(), cluster.lake().catalog(), cluster::state),
         Purpose.LIVE,
@@ -105,7 +128,16 @@ record MergeContext(
 
   MergeContext toRegenerationContext() {
     return new MergeContext(
-        cluster,
+        environment,
+        memoryAccount,
+        lake,
+        log,
+        proposer,
+        transport,
+        peers,
+        self,
+        ownMembership,
+        bucketOwners,
         feed,
         backfillSteps,
         Purpose.REGENERATION,
@@ -127,41 +159,9 @@ record MergeContext(
         failureLog);
   }
 
-  static List<String> getOwnerIds(Cluster cluster, int bucketId) {
-    int placementId = cluster.lake().getBucketLayout().getPlacementId(bucketId);
-    return cluster.state().getMembership().bucketOwners().get(placementId);
-  }
-
-  /** Returns the assigned owners of a bucket that are live, in placement order. */
-  static List<Member> listLiveOwners(Cluster cluster, int bucketId) {
-    Membership membership = cluster.state().getMembership();
-    List<Member> owners = new ArrayList<>();
-    for (String nodeId : getOwnerIds(cluster, bucketId)) {
-      Member member = membership.findMember(nodeId);
-      if (member != null && cluster.peers().isLive(cluster.peers().resolveProcess(member))) {
-        owners.add(cluster.peers().resolveProcess(member));
-      }
-    }
-    return owners;
-  }
-
-  /**
-   * Like {@link #listLiveOwners}, but without those whose indexes fail or are not open, unless that
-   * is all.
-   */
-  static List<Member> listHealthyOwners(Cluster cluster, int bucketId) {
-    List<Member> owners = listLiveOwners(cluster, bucketId);
-    List<Member> healthyOwners =
-        owners.stream()
-            .filter(owner -> !cluster.peers().getMergeProgress(owner).hasIndexFailure())
-            .filter(owner -> cluster.peers().getMergeProgress(owner).getSnapshotId(bucketId) >= 0)
-            .toList();
-    return healthyOwners.isEmpty() ? owners : healthyOwners;
-  }
-
   /** Returns whether this node's log has a snapshot that an unadmitted process has named. */
-  static boolean hasSnapshot(Cluster cluster, long snapshotId, long commitTimeMillis) {
-    Snapshot snapshot = cluster.state().findSnapshot(snapshotId);
+  static boolean hasSnapshot(LogFollower log, long snapshotId, long commitTimeMillis) {
+    Snapshot snapshot = log.getState().findSnapshot(snapshotId);
     return snapshot != null && snapshot.commitTimeMillis() == commitTimeMillis;
   }
 
@@ -175,39 +175,39 @@ record MergeContext(
   }
 
   boolean areOwnersRestored(int bucketId) {
-    int ownerCount = getOwnerIds(cluster, bucketId).size();
+    int ownerCount = bucketOwners.getOwnerIds(bucketId).size();
     return ownerCount > 0 && countRestoredOwners(bucketId) == ownerCount;
   }
 
   /** Counts the owners of a bucket that are live, have its whole index and have caught up. */
   long countRestoredOwners(int bucketId) {
-    return listLiveOwners(cluster, bucketId).stream()
-        .map(owner -> cluster.peers().getMergeProgress(owner).getRestoredSnapshotId(bucketId))
+    return bucketOwners.listLiveOwners(bucketId).stream()
+        .map(owner -> peers.getMergeProgress(owner).getRestoredSnapshotId(bucketId))
         .filter(this::isCaughtUp)
         .count();
   }
 
   /** The shards get the link and the processors first, unless they need this replica's changes. */
   boolean shouldYieldToShards(int bucketId) {
-    return !cluster.peers().getServeProgress(cluster.self()).hasCaughtUp()
-        && !cluster.state().getMembership().getShardIds(cluster.self().nodeId()).isEmpty()
+    return !peers.getServeProgress(self).hasCaughtUp()
+        && !log.getState().getMembership().getShardIds(self.nodeId()).isEmpty()
         && countRestoredOwners(bucketId) > 0;
   }
 
   long getNowMillis() {
-    return cluster.environment().monotonicMillis();
+    return environment.monotonicMillis();
   }
 
   long getLatestSnapshotId() {
-    return cluster.state().getLatest().id();
+    return log.getState().getLatest().id();
   }
 
   boolean isCaughtUp(long snapshotId) {
     return snapshotId >= getLatestSnapshotId()
-        || (snapshotId >= 0 && cluster.log().wasNewestWithin(snapshotId, MAX_CAUGHT_UP_LAG_MILLIS));
+        || (snapshotId >= 0 && log.wasNewestWithin(snapshotId, MAX_CAUGHT_UP_LAG_MILLIS));
   }
 
   void scheduleRetry(Runnable task) {
-    cluster.environment().schedule(IoTask.RETRY_DELAY_MILLIS, coordinator, task);
+    environment.schedule(IoTask.RETRY_DELAY_MILLIS, coordinator, task);
   }
 }

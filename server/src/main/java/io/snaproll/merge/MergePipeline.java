@@ -55,11 +55,9 @@ final class MergePipeline {
     this.context = context;
     createMillis = context.getNowMillis();
     maxSealedBytes =
-        2
-            * BufferLimits.of(context.cluster().environment(), context.cluster().lake())
-                .maxOverlappedBytes();
+        2 * BufferLimits.of(context.environment(), context.lake()).maxOverlappedBytes();
     replicas.add(replica);
-    stage = context.cluster().lake().getBucketLayout().getStage(replica.getBucketId());
+    stage = context.lake().getBucketLayout().getStage(replica.getBucketId());
     input =
         stage == 0
             ? new EventInput(context, replica.getSnapshotId() + 1)
@@ -113,7 +111,7 @@ final class MergePipeline {
         && context.getNowMillis() < createMillis + MAX_START_DELAY_MILLIS) {
       return;
     }
-    boolean hasOtherWork = !isNodeStarting || context.cluster().self().hasRole(Member.Role.SERVE);
+    boolean hasOtherWork = !isNodeStarting || context.self().hasRole(Member.Role.SERVE);
     if (!live && hasOtherWork && !hasUnfinishedMerge() && shouldAwaitDownloads()) {
       return;
     }

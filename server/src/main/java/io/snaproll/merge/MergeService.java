@@ -1,10 +1,15 @@
 package io.snaproll.merge;
 
 import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.OwnMembership;
 import io.snaproll.cluster.Peers;
 import io.snaproll.lake.BucketLayout;
+import io.snaproll.lake.Lake;
+import io.snaproll.lake.Member;
 import io.snaproll.merge.ChangeMessages.RegenerateChunks;
 import io.snaproll.merge.index.KeyIndexFactory;
+import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.Trigger;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,7 +30,12 @@ import org.jspecify.annotations.Nullable;
 public final class MergeService implements AutoCloseable {
   private static final long TICK_INTERVAL_MILLIS = 100;
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Peers peers;
+  private final Member self;
+  private final OwnMembership ownMembership;
   private final KeyIndexFactory factory;
   private final Executor executor;
   private final Trigger trigger;
@@ -47,7 +57,12 @@ public final class MergeService implements AutoCloseable {
       KeyIndexFactory factory,
       long checkpointIntervalMillis,
       long maxBucketBytes) {
-    this.cluster = cluster;
+    environment = cluster.environment();
+    lake = cluster.lake();
+    log = cluster.log();
+    peers = cluster.peers();
+    self = cluster.self();
+    ownMembership = cluster.ownMembership();
     this.factory = factory;
     executor = cluster.environment().createExecutor("merge", 1);
     trigger = new Trigger(executor, this::advance);
@@ -57,7 +72,13 @@ public final class MergeService implements AutoCloseable {
     regenerator =
         new ChangeRegenerator(context.toRegenerationContext(), factory.createScratchFactory());
     addNewBuckets();
-    changeServer = new ChangeServer(cluster, this::findTail);
+    changeServer =
+        new ChangeServer(
+            cluster.environment(),
+            cluster.lake(),
+            cluster.log(),
+            cluster.transport(),
+            this::findTail);
     changeServer.start(executor);
     rowServer = new RowServer(context, this::findReplica);
     versionServer = new VersionServer(context, this::findReplica);
@@ -67,8 +88,8 @@ public final class MergeService implements AutoCloseable {
   }
 
   public void start() {
-    cluster.log().addListener(trigger::fire);
-    cluster.environment().repeat(TICK_INTERVAL_MILLIS, executor, this::advance);
+    log.addListener(trigger::fire);
+    environment.repeat(TICK_INTERVAL_MILLIS, executor, this::advance);
   }
 
   /** Returns whether this node is a member and its assigned buckets lag by at most a second. */
@@ -106,8 +127,8 @@ public final class MergeService implements AutoCloseable {
 
   /** A state that is being loaded publishes its layout before its placement. */
   private void addNewBuckets() {
-    int placedCount = cluster.state().getMembership().bucketOwners().size();
-    BucketLayout layout = cluster.lake().getBucketLayout();
+    int placedCount = log.getState().getMembership().bucketOwners().size();
+    BucketLayout layout = lake.getBucketLayout();
     int count = Math.min(placedCount, layout.countBuckets()) + layout.countOperatorBuckets();
     if (count > bucketsById.size()) {
       layout
@@ -173,19 +194,17 @@ public final class MergeService implements AutoCloseable {
     boolean isBucketOpening = buckets.stream().anyMatch(Bucket::isOpening);
     pipelines.forEach(pipeline -> pipeline.advance(starting, isBucketOpening));
     missingIndexBytes = buckets.stream().mapToLong(Bucket::getMissingBytes).sum();
-    cluster
-        .peers()
-        .setMergeProgress(
-            new Peers.MergeProgress(
-                listSnapshotIds(false),
-                listLazyBucketIds(),
-                context.hasIndexFailure(),
-                listSnapshotIds(true),
-                Math.min(
-                    Bucket.findMinOperatorSnapshotId(buckets),
-                    regenerator.findMinOperatorSnapshotId())));
-    caughtUp = cluster.isActingMember() && buckets.stream().noneMatch(Bucket::isLagging);
-    starting &= !caughtUp && !cluster.peers().getServeProgress(cluster.self()).hasCaughtUp();
+    peers.setMergeProgress(
+        new Peers.MergeProgress(
+            listSnapshotIds(false),
+            listLazyBucketIds(),
+            context.hasIndexFailure(),
+            listSnapshotIds(true),
+            Math.min(
+                Bucket.findMinOperatorSnapshotId(buckets),
+                regenerator.findMinOperatorSnapshotId())));
+    caughtUp = ownMembership.isActingMember() && buckets.stream().noneMatch(Bucket::isLagging);
+    starting &= !caughtUp && !peers.getServeProgress(self).hasCaughtUp();
     regenerator.advance();
   }
 }

@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.EvictingQueue;
 import com.google.common.hash.Hashing;
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.lake.Lake;
+import io.snaproll.runtime.Environment;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -34,12 +36,16 @@ final class ReplicaComparison {
     }
   }
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
   private final Executor executor;
   private final Queue<RangeDigest> recentRanges = EvictingQueue.create(RETAINED_RANGE_COUNT);
 
-  ReplicaComparison(Cluster cluster, Executor executor) {
-    this.cluster = cluster;
+  ReplicaComparison(Environment environment, Lake lake, LogFollower log, Executor executor) {
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
     this.executor = executor;
   }
 
@@ -70,8 +76,8 @@ final class ReplicaComparison {
                     + " run `snaproll verify`, and rebuild the derived data")
                 .formatted(source.nodeId(), other.nodeId(), bucketId, snapshotId);
         // No erasure affects the views of a retained snapshot.
-        long retentionMillis = cluster.lake().config().snapshotRetentionMillis();
-        checkState(!cluster.log().wasNewestWithin(snapshotId, retentionMillis), "%s", message);
+        long retentionMillis = lake.config().snapshotRetentionMillis();
+        checkState(!log.wasNewestWithin(snapshotId, retentionMillis), "%s", message);
         checkAfterSync(snapshotId, message);
       }
     }
@@ -79,25 +85,19 @@ final class ReplicaComparison {
 
   /** A sender may have read an erasure that this node has not. */
   private void checkAfterSync(long snapshotId, String message) {
-    cluster
-        .log()
-        .sync(
-            isCurrent -> {
-              if (isCurrent) {
-                executor.execute(() -> checkState(mayDiffer(snapshotId), "%s", message));
-              } else {
-                cluster
-                    .environment()
-                    .schedule(
-                        SYNC_RETRY_DELAY_MILLIS,
-                        executor,
-                        () -> checkAfterSync(snapshotId, message));
-              }
-            });
+    log.sync(
+        isCurrent -> {
+          if (isCurrent) {
+            executor.execute(() -> checkState(mayDiffer(snapshotId), "%s", message));
+          } else {
+            environment.schedule(
+                SYNC_RETRY_DELAY_MILLIS, executor, () -> checkAfterSync(snapshotId, message));
+          }
+        });
   }
 
   /** The changes of an erased view depend on the time of the merge. */
   private boolean mayDiffer(long snapshotId) {
-    return ErasedViews.fromCatalog(cluster.lake().catalog()).getSecondChunkIndex(snapshotId) > 1;
+    return ErasedViews.fromCatalog(lake.catalog()).getSecondChunkIndex(snapshotId) > 1;
   }
 }

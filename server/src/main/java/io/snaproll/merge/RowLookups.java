@@ -1,7 +1,10 @@
 package io.snaproll.merge;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.BucketOwners;
+import io.snaproll.cluster.LogFollower;
 import io.snaproll.cluster.Message;
+import io.snaproll.cluster.Peers;
+import io.snaproll.cluster.Transport;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.BucketLayout;
@@ -11,6 +14,7 @@ import io.snaproll.lake.Membership;
 import io.snaproll.lake.Restoration;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.merge.index.KeyBatch;
+import io.snaproll.runtime.Environment;
 import io.snaproll.schema.RowBatch;
 import java.util.List;
 import java.util.Map;
@@ -57,20 +61,38 @@ public final class RowLookups {
     }
   }
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Transport transport;
+  private final Peers peers;
+  private final Member self;
+  private final BucketOwners bucketOwners;
   private final Map<Long, CompletableFuture<FoundRow>> resultsById = new ConcurrentHashMap<>();
 
-  public RowLookups(Cluster cluster) {
-    this.cluster = cluster;
-    cluster.transport().register(FoundRow.class, Runnable::run, (_, row) -> completeLookup(row));
-    cluster
-        .transport()
-        .register(FoundCommonRow.class, Runnable::run, (_, found) -> completeLookup(found.row));
+  public RowLookups(
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Transport transport,
+      Peers peers,
+      Member self,
+      BucketOwners bucketOwners) {
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
+    this.transport = transport;
+    this.peers = peers;
+    this.self = self;
+    this.bucketOwners = bucketOwners;
+    transport.register(FoundRow.class, Runnable::run, (_, row) -> completeLookup(row));
+    transport.register(
+        FoundCommonRow.class, Runnable::run, (_, found) -> completeLookup(found.row));
   }
 
   /** Looks up the key of the first row of {@code keyRows}, at {@code minSnapshotId} or later. */
   public CompletableFuture<FoundRow> lookUpRow(RowBatch keyRows, long minSnapshotId) {
-    Restoration loss = cluster.lake().config().findLoss(minSnapshotId);
+    Restoration loss = lake.config().findLoss(minSnapshotId);
     if (loss != null) {
       throw new RequestException(ErrorCode.SNAPSHOT_EXPIRED, loss.describeLoss(minSnapshotId));
     }
@@ -80,7 +102,7 @@ public final class RowLookups {
     }
     LookUpRow request =
         new LookUpRow(
-            cluster.environment().nextRandomLong(),
+            environment.nextRandomLong(),
             keyRows.table().id(),
             new KeyEncoder(keyRows.table()).encode(keyRows, 0).toByteArray(),
             minSnapshotId);
@@ -108,37 +130,32 @@ public final class RowLookups {
               "no merge node answered for the key at min_snapshot=" + request.minSnapshotId));
       return;
     }
-    int bucketId = computeBucketId(cluster.lake(), request.key, cluster.state().getLatest().id());
-    List<Member> owners = MergeContext.listLiveOwners(cluster, bucketId);
+    int bucketId = computeBucketId(lake, request.key, log.getState().getLatest().id());
+    List<Member> owners = bucketOwners.listLiveOwners(bucketId);
     if (owners.isEmpty()) {
       sendCommonLookup(request, bucketId, index);
     } else {
-      cluster.transport().send(owners.get(index % owners.size()), request);
+      transport.send(owners.get(index % owners.size()), request);
     }
-    cluster
-        .environment()
-        .schedule(ATTEMPT_TIMEOUT_MILLIS, Runnable::run, () -> sendAttempt(request, index + 1));
+    environment.schedule(
+        ATTEMPT_TIMEOUT_MILLIS, Runnable::run, () -> sendAttempt(request, index + 1));
   }
 
   /** This node is a candidate too: it merges all buckets if it started on a read-only lake. */
   private void sendCommonLookup(LookUpRow request, int bucketId, int attemptIndex) {
-    Membership membership = cluster.state().getMembership();
+    Membership membership = log.getState().getMembership();
     List<Member> candidates =
-        Stream.concat(
-                membership.bucketOwners().get(bucketId).stream(),
-                Stream.of(cluster.self().nodeId()))
+        Stream.concat(membership.bucketOwners().get(bucketId).stream(), Stream.of(self.nodeId()))
             .map(membership::findMember)
             .filter(Objects::nonNull)
-            .map(cluster.peers()::resolveProcess)
+            .map(peers::resolveProcess)
             .toList();
     if (!candidates.isEmpty()) {
-      Snapshot latest = cluster.state().getLatest();
-      cluster
-          .transport()
-          .send(
-              candidates.get(attemptIndex % candidates.size()),
-              new LookUpCommonRow(
-                  request, latest.id(), latest.commitTimeMillis(), cluster.state().getLeader()));
+      Snapshot latest = log.getState().getLatest();
+      transport.send(
+          candidates.get(attemptIndex % candidates.size()),
+          new LookUpCommonRow(
+              request, latest.id(), latest.commitTimeMillis(), log.getState().getLeader()));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.snaproll.merge;
 
-import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Message;
 import io.snaproll.cluster.Transport;
 import io.snaproll.lake.Lake;
@@ -38,7 +37,7 @@ final class RowServer {
   RowServer(MergeContext context, IntFunction<@Nullable BucketReplica> replicasByBucketId) {
     this.context = context;
     this.replicasByBucketId = replicasByBucketId;
-    Transport transport = context.cluster().transport();
+    Transport transport = context.transport();
     transport.register(
         LookUpRow.class,
         context.coordinator(),
@@ -52,9 +51,8 @@ final class RowServer {
   }
 
   private void addCommonLookup(Member sender, LookUpCommonRow lookup) {
-    Cluster cluster = context.cluster();
-    if (MergeContext.hasSnapshot(cluster, lookup.lastSnapshotId(), lookup.commitTimeMillis())
-        && Objects.equals(cluster.state().getLeader(), lookup.leader())) {
+    if (MergeContext.hasSnapshot(context.log(), lookup.lastSnapshotId(), lookup.commitTimeMillis())
+        && Objects.equals(context.log().getState().getLeader(), lookup.leader())) {
       addLookup(sender, lookup.request(), lookup.lastSnapshotId(), FoundCommonRow::new);
     }
   }
@@ -78,7 +76,7 @@ final class RowServer {
   /** Returns false if {@code pending} may still be answered later. */
   private boolean tryAnswer(Pending pending) {
     LookUpRow request = pending.request;
-    Lake lake = context.cluster().lake();
+    Lake lake = context.lake();
     int bucketId = RowLookups.computeBucketId(lake, request.key(), context.getLatestSnapshotId());
     BucketReplica replica = replicasByBucketId.apply(bucketId);
     if (replica == null) {
@@ -94,7 +92,6 @@ final class RowServer {
     List<@Nullable String> values = replica.tryReadRow(request.tableId(), request.key());
     if (values != null) {
       context
-          .cluster()
           .transport()
           .send(
               pending.sender,

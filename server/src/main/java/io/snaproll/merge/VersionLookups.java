@@ -1,13 +1,18 @@
 package io.snaproll.merge;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.BucketOwners;
+import io.snaproll.cluster.LogFollower;
 import io.snaproll.cluster.Message;
+import io.snaproll.cluster.Peers;
+import io.snaproll.cluster.Transport;
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.BucketLayout;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.merge.index.KeyBatch;
+import io.snaproll.runtime.Environment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -75,7 +80,12 @@ public final class VersionLookups {
 
   private record Request(Lookup lookup, IntList keyIndexes) {}
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Transport transport;
+  private final Peers peers;
+  private final BucketOwners bucketOwners;
   private final Executor executor;
 
   /** A timer has only the id, so that it keeps no finished lookup on the heap. */
@@ -84,10 +94,22 @@ public final class VersionLookups {
   private final Map<Long, Request> requestsById = new HashMap<>();
 
   /** {@code executor} is the owning thread, which also completes the results. */
-  public VersionLookups(Cluster cluster, Executor executor) {
-    this.cluster = cluster;
+  public VersionLookups(
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Transport transport,
+      Peers peers,
+      BucketOwners bucketOwners,
+      Executor executor) {
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
+    this.transport = transport;
+    this.peers = peers;
+    this.bucketOwners = bucketOwners;
     this.executor = executor;
-    cluster.transport().register(FoundVersions.class, executor, (_, found) -> addVersions(found));
+    transport.register(FoundVersions.class, executor, (_, found) -> addVersions(found));
   }
 
   /**
@@ -100,7 +122,7 @@ public final class VersionLookups {
     if (lookup.unansweredIndexes.isEmpty()) {
       return CompletableFuture.completedFuture(lookup.versions);
     }
-    long lookupId = cluster.environment().nextRandomLong();
+    long lookupId = environment.nextRandomLong();
     lookupsById.put(lookupId, lookup);
     sendAttempt(lookupId, 0);
     return lookup.result.whenComplete(
@@ -138,8 +160,8 @@ public final class VersionLookups {
                   .formatted(lookup.unansweredIndexes.cardinality(), lookup.minSnapshotId)));
       return;
     }
-    long latestId = cluster.state().getLatest().id();
-    BucketLayout layout = cluster.lake().getBucketLayout();
+    long latestId = log.getState().getLatest().id();
+    BucketLayout layout = lake.getBucketLayout();
     int activeCount = layout.countActiveBuckets(latestId);
     List<IntArrayList> indexesByBucket =
         Stream.generate(IntArrayList::new).limit(activeCount).toList();
@@ -156,32 +178,29 @@ public final class VersionLookups {
       if (!keyIndexes.isEmpty() && !owners.isEmpty()) {
         ByteWriter keys = new ByteWriter();
         keyIndexes.intStream().mapToObj(lookup.keys.getKeys()::get).forEach(keys::writeBytes);
-        long requestId = cluster.environment().nextRandomLong();
+        long requestId = environment.nextRandomLong();
         lookup.requestIds.add(requestId);
         requestsById.put(requestId, new Request(lookup, keyIndexes));
-        cluster
-            .transport()
-            .send(
-                owners.get(attemptIndex % owners.size()),
-                new LookUpVersions(
-                    requestId,
-                    lookup.keys.getTableId(),
-                    bucketId,
-                    activeCount,
-                    keys.toByteArray(),
-                    lookup.minSnapshotId));
+        transport.send(
+            owners.get(attemptIndex % owners.size()),
+            new LookUpVersions(
+                requestId,
+                lookup.keys.getTableId(),
+                bucketId,
+                activeCount,
+                keys.toByteArray(),
+                lookup.minSnapshotId));
       }
     }
-    cluster
-        .environment()
-        .schedule(ATTEMPT_TIMEOUT_MILLIS, executor, () -> sendAttempt(lookupId, attemptIndex + 1));
+    environment.schedule(
+        ATTEMPT_TIMEOUT_MILLIS, executor, () -> sendAttempt(lookupId, attemptIndex + 1));
   }
 
   private List<Member> listOwnersByProgress(int bucketId) {
-    return MergeContext.listHealthyOwners(cluster, bucketId).stream()
+    return bucketOwners.listHealthyOwners(bucketId).stream()
         .sorted(
             Comparator.comparingLong(
-                owner -> -cluster.peers().getMergeProgress(owner).getRestoredSnapshotId(bucketId)))
+                owner -> -peers.getMergeProgress(owner).getRestoredSnapshotId(bucketId)))
         .toList();
   }
 

@@ -29,10 +29,7 @@ final class VersionServer {
   VersionServer(MergeContext context, IntFunction<@Nullable BucketReplica> replicasByBucketId) {
     this.context = context;
     this.replicasByBucketId = replicasByBucketId;
-    context
-        .cluster()
-        .transport()
-        .register(LookUpVersions.class, context.coordinator(), this::addLookup);
+    context.transport().register(LookUpVersions.class, context.coordinator(), this::addLookup);
   }
 
   void answerPendingLookups() {
@@ -58,7 +55,7 @@ final class VersionServer {
     long latestId = context.getLatestSnapshotId();
     return replica != null
         && replica.getSnapshotId() >= request.minSnapshotId()
-        && context.cluster().lake().getBucketLayout().countActiveBuckets(latestId)
+        && context.lake().getBucketLayout().countActiveBuckets(latestId)
             == request.activeBucketCount()
         && replica.tryStartRead(
             (merger, snapshotId) -> {
@@ -69,7 +66,6 @@ final class VersionServer {
                   snapshotId,
                   version -> VersionLookups.writeVersion(version, versions));
               context
-                  .cluster()
                   .transport()
                   .send(
                       pending.sender,

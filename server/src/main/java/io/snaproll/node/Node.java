@@ -19,6 +19,8 @@ import io.snaproll.merge.index.KeyIndexFactory;
 import io.snaproll.query.coordinate.BackfillDriver;
 import io.snaproll.query.coordinate.SchemaRetry;
 import io.snaproll.query.coordinate.ServeService;
+import io.snaproll.query.coordinate.ShardLocator;
+import io.snaproll.query.coordinate.SnapshotSelector;
 import io.snaproll.rollup.replica.CheckpointExpiry;
 import io.snaproll.rollup.replica.DiskReserve;
 import io.snaproll.rollup.replica.ErasedRollups;
@@ -38,6 +40,8 @@ public final class Node {
   private final @Nullable ServeService serve;
   private final Maintenance maintenance;
   private final SchemaRetry schemaRetry;
+  private final ShardLocator shardLocator;
+  private final SnapshotSelector snapshotSelector;
   private final RowLookups rowLookups;
   private final StartupGate startupGate;
   private final KafkaStatistics kafkaStatistics = new KafkaStatistics();
@@ -55,8 +59,36 @@ public final class Node {
     this.cluster = cluster;
     long checkpointMillis = schedule.checkpointIntervalMillis();
     ingest = hasRole(Role.INGEST) ? new IngestService(cluster) : null;
-    loads = hasRole(Role.INGEST) ? new LoadService(cluster) : null;
-    ChangeFeed feed = new ChangeFeed(cluster);
+    loads =
+        hasRole(Role.INGEST)
+            ? new LoadService(
+                cluster.environment(),
+                cluster.lake(),
+                cluster.log(),
+                cluster.transport(),
+                cluster.peers(),
+                cluster.bucketOwners())
+            : null;
+    shardLocator = new ShardLocator(cluster.lake(), cluster.log(), cluster.peers(), cluster.self());
+    snapshotSelector =
+        new SnapshotSelector(
+            cluster.lake(),
+            cluster.log(),
+            cluster.peers(),
+            cluster.self(),
+            cluster.health(),
+            cluster.stableSnapshots());
+    ChangeFeed feed =
+        new ChangeFeed(
+            cluster.environment(),
+            cluster.lake(),
+            cluster.log(),
+            cluster.transport(),
+            cluster.peers(),
+            cluster.self(),
+            cluster.ownMembership(),
+            cluster.bucketOwners(),
+            cluster.relayLinks());
     merge =
         hasRole(Role.MERGE)
             ? new MergeService(
@@ -64,17 +96,33 @@ public final class Node {
             : null;
     serve =
         hasRole(Role.SERVE)
-            ? new ServeService(cluster, feed, rollupStorage, checkpointMillis)
+            ? new ServeService(
+                cluster, shardLocator, snapshotSelector, feed, rollupStorage, checkpointMillis)
             : null;
     schemaRetry = new SchemaRetry(cluster.log(), cluster.lake().catalog());
-    rowLookups = new RowLookups(cluster);
+    rowLookups =
+        new RowLookups(
+            cluster.environment(),
+            cluster.lake(),
+            cluster.log(),
+            cluster.transport(),
+            cluster.peers(),
+            cluster.self(),
+            cluster.bucketOwners());
     kafkaConsumers =
         new KafkaConsumers(
             cluster.transport(),
             cluster.self(),
             () -> cluster.state().getMembership(),
             cluster.environment()::monotonicMillis);
-    startupGate = new StartupGate(cluster);
+    startupGate =
+        new StartupGate(
+            cluster.environment(),
+            cluster.lake(),
+            cluster.log(),
+            cluster.peers(),
+            cluster.self(),
+            cluster.ownMembership());
     readiness =
         new Readiness(
             cluster.environment(),
@@ -99,7 +147,8 @@ public final class Node {
             schedule.maintenanceIntervalMillis(),
             List.of(
                 new RestoreGrace(
-                    cluster,
+                    cluster.log(),
+                    cluster.peers(),
                     new CheckpointExpiry(
                         cluster.lake(),
                         cluster::state,
@@ -120,7 +169,15 @@ public final class Node {
     findServe().ifPresent(ServeService::start);
     startupGate.start();
     maintenance.start();
-    new BackfillDriver(cluster).start();
+    new BackfillDriver(
+            cluster.environment(),
+            cluster.lake(),
+            cluster.log(),
+            cluster.proposer(),
+            cluster.peers(),
+            cluster.ownMembership(),
+            shardLocator)
+        .start();
   }
 
   public Cluster getCluster() {
@@ -137,6 +194,14 @@ public final class Node {
 
   public SchemaRetry getSchemaRetry() {
     return schemaRetry;
+  }
+
+  public ShardLocator getShardLocator() {
+    return shardLocator;
+  }
+
+  public SnapshotSelector getSnapshotSelector() {
+    return snapshotSelector;
   }
 
   public RowLookups getRowLookups() {
@@ -199,7 +264,7 @@ public final class Node {
    * Returns whether the node has its shards and takes events. All begin together after an outage.
    */
   public boolean isServing() {
-    return cluster.isActingMember()
+    return cluster.ownMembership().isActingMember()
         && !startupGate.isClosed()
         && serve != null
         && serve.isCaughtUp();
@@ -230,7 +295,9 @@ public final class Node {
   }
 
   private boolean isActiveMember() {
-    return !stopping && cluster.isActingMember() && !cluster.isDrained();
+    return !stopping
+        && cluster.ownMembership().isActingMember()
+        && !cluster.ownMembership().isDrained();
   }
 
   private boolean areRolesRestored() {

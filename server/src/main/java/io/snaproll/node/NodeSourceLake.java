@@ -12,7 +12,6 @@ import io.snaproll.lake.SourceCommit;
 import io.snaproll.lake.datafile.EventReader.BatchConsumer;
 import io.snaproll.lake.datafile.TableScan;
 import io.snaproll.merge.RowLookups.FoundRow;
-import io.snaproll.query.coordinate.ServeService;
 import io.snaproll.schema.RowBatch;
 import java.io.IOException;
 import java.util.List;
@@ -33,7 +32,7 @@ public final class NodeSourceLake implements SourceLake {
     return getState().getSources().states().isEmpty()
         ? List.of()
         : SourceStatus.listSources(
-            this, cluster.lake().config().lakeId(), ServeService.getVisibleSnapshotId(cluster));
+            this, cluster.lake().config().lakeId(), node.getShardLocator().getVisibleSnapshotId());
   }
 
   public List<SourceStatus> listFailedDrops() {

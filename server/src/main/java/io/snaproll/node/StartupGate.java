@@ -2,13 +2,16 @@ package io.snaproll.node;
 
 import static java.util.function.Predicate.not;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.OwnMembership;
 import io.snaproll.cluster.Peers;
 import io.snaproll.cluster.PipelineProgress;
 import io.snaproll.common.RequestException;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.lake.Membership;
+import io.snaproll.runtime.Environment;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 
@@ -26,7 +29,11 @@ final class StartupGate {
 
   private static final long TIMEOUT_MILLIS = 30_000;
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final LogFollower log;
+  private final Peers peers;
+  private final Member self;
+  private final OwnMembership ownMembership;
   private final PipelineProgress pipeline;
   private final Executor executor;
   private long startMillis;
@@ -35,15 +42,25 @@ final class StartupGate {
   private volatile boolean sawPeerRestoreInOutage;
   private volatile boolean closed;
 
-  StartupGate(Cluster cluster) {
-    this.cluster = cluster;
-    pipeline = new PipelineProgress(cluster.lake(), cluster::state, cluster.peers());
-    executor = cluster.environment().createExecutor("startup-gate", 1);
-    closed = cluster.self().hasRole(Role.SERVE);
+  StartupGate(
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Peers peers,
+      Member self,
+      OwnMembership ownMembership) {
+    this.environment = environment;
+    this.log = log;
+    this.peers = peers;
+    this.self = self;
+    this.ownMembership = ownMembership;
+    pipeline = new PipelineProgress(lake, log::getState, peers);
+    executor = environment.createExecutor("startup-gate", 1);
+    closed = self.hasRole(Role.SERVE);
   }
 
   void start() {
-    startMillis = cluster.environment().monotonicMillis();
+    startMillis = environment.monotonicMillis();
     executor.execute(this::update);
   }
 
@@ -60,7 +77,7 @@ final class StartupGate {
   }
 
   private boolean servesShards() {
-    return cluster.peers().getServeProgress(cluster.self()).snapshotId() >= 0;
+    return peers.getServeProgress(self).snapshotId() >= 0;
   }
 
   void checkOpen() {
@@ -70,12 +87,12 @@ final class StartupGate {
   }
 
   private void update() {
-    long elapsedMillis = cluster.environment().monotonicMillis() - startMillis;
+    long elapsedMillis = environment.monotonicMillis() - startMillis;
     boolean isVisible = pipeline.findServedSnapshotId(Peers.ServeProgress::hasCaughtUp) >= 0;
     if (!servesShards()) {
       outageOutlastedRestore = elapsedMillis >= DISCOVERY_MILLIS && !isVisible;
       sawPeerRestoreInOutage |=
-          outageOutlastedRestore && streamRestoringServers().anyMatch(not(cluster.self()::equals));
+          outageOutlastedRestore && streamRestoringServers().anyMatch(not(self::equals));
     }
     boolean isRestoring = isAnyServerRestoring();
     if (elapsedMillis >= TIMEOUT_MILLIS || (isVisible && !(sawOutage && isRestoring))) {
@@ -84,17 +101,16 @@ final class StartupGate {
     }
     sawOutage |= elapsedMillis >= DISCOVERY_MILLIS;
     closed = isRestoring;
-    cluster.environment().schedule(CHECK_INTERVAL_MILLIS, executor, this::update);
+    environment.schedule(CHECK_INTERVAL_MILLIS, executor, this::update);
   }
 
   private boolean isAnyServerRestoring() {
-    return (cluster.self().hasRole(Role.SERVE) && !cluster.isActingMember())
+    return (self.hasRole(Role.SERVE) && !ownMembership.isActingMember())
         || streamRestoringServers().findAny().isPresent();
   }
 
   private Stream<Member> streamRestoringServers() {
-    Membership membership = cluster.state().getMembership();
-    Peers peers = cluster.peers();
+    Membership membership = log.getState().getMembership();
     return membership.listMembers(Role.SERVE).stream()
         .filter(member -> peers.isLive(member) && !peers.getServeProgress(member).hasCaughtUp())
         .filter(member -> !membership.getShardIds(member.nodeId()).isEmpty());

@@ -1,9 +1,13 @@
 package io.snaproll.sql;
 
 import io.snaproll.access.Caller;
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.Peers;
+import io.snaproll.cluster.Proposer;
 import io.snaproll.lake.Hold;
+import io.snaproll.lake.Lake;
 import io.snaproll.query.plan.ReadOptions;
+import io.snaproll.runtime.Environment;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -15,15 +19,31 @@ import org.jspecify.annotations.Nullable;
  * a transaction. Owned by the request's single-threaded executor.
  */
 public final class RequestPin {
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Proposer proposer;
+  private final Peers peers;
   private final Caller caller;
   private final ReadOptions options;
   private final Executor executor;
   private @Nullable SnapshotPin pin;
   private boolean isReleased;
 
-  public RequestPin(Cluster cluster, Caller caller, ReadOptions options, Executor executor) {
-    this.cluster = cluster;
+  public RequestPin(
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Proposer proposer,
+      Peers peers,
+      Caller caller,
+      ReadOptions options,
+      Executor executor) {
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
+    this.proposer = proposer;
+    this.peers = peers;
     this.caller = caller;
     this.options = options;
     this.executor = executor;
@@ -43,7 +63,9 @@ public final class RequestPin {
     if (pin == null) {
       scheduleMaintenance();
     }
-    pin = SnapshotPin.movePin(pin, cluster, caller, snapshotId, executor);
+    pin =
+        SnapshotPin.movePin(
+            pin, environment, lake, log, proposer, peers, caller, snapshotId, executor);
   }
 
   /**
@@ -52,8 +74,8 @@ public final class RequestPin {
    */
   private boolean isHeldForCaller(long snapshotId) {
     return options.fixesSnapshot()
-        && (cluster.state().isTagged(snapshotId)
-            || cluster.state().getRetention().pins().stream()
+        && (log.getState().isTagged(snapshotId)
+            || log.getState().getRetention().pins().stream()
                 .anyMatch(
                     hold ->
                         hold.snapshotId() == snapshotId
@@ -62,9 +84,8 @@ public final class RequestPin {
   }
 
   private void scheduleMaintenance() {
-    cluster
-        .environment()
-        .schedule(SnapshotPin.getMaintenanceIntervalMillis(cluster), executor, this::maintainPin);
+    environment.schedule(
+        SnapshotPin.getMaintenanceIntervalMillis(lake), executor, this::maintainPin);
   }
 
   private void maintainPin() {

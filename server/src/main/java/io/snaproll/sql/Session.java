@@ -97,7 +97,7 @@ public final class Session {
     this.owner = owner;
     this.executor = executor;
     this.listener = listener;
-    service.cluster().peers().getOpenTransactions().recordSessionStart();
+    service.peers().getOpenTransactions().recordSessionStart();
     defaults =
         Settings.DEFAULT.assignValue(
             Setting.SESSION_AUTHORIZATION, caller.getPrincipal().toString());
@@ -243,7 +243,7 @@ public final class Session {
 
   /** Returns how often {@link #maintain} must be called. */
   public long getMaintenanceIntervalMillis() {
-    return SnapshotPin.getMaintenanceIntervalMillis(service.cluster());
+    return SnapshotPin.getMaintenanceIntervalMillis(service.lake());
   }
 
   public void maintain() {
@@ -274,7 +274,7 @@ public final class Session {
       boolean[] isBinary,
       SessionZone literalZone) {
     if (pin == null) {
-      transactionTimeMillis = service.cluster().environment().currentTimeMillis();
+      transactionTimeMillis = service.environment().currentTimeMillis();
     }
     SqlRequest request = startStep(literalZone);
     timer = null;
@@ -330,7 +330,6 @@ public final class Session {
     long timeoutMillis = settings.statementTimeoutMillis();
     if (timeoutMillis > 0 && timeoutMillis < MAX_EFFECTIVE_TIMEOUT_MILLIS) {
       service
-          .cluster()
           .environment()
           .schedule(
               Math.max(0, timeoutMillis - stepTimer.getElapsedMillis()),
@@ -369,7 +368,17 @@ public final class Session {
 
   private void holdSnapshot(long snapshotId) {
     // Only the first read of a transaction can select another snapshot, when it is repeated.
-    pin = SnapshotPin.movePin(pin, service.cluster(), caller, snapshotId, executor);
+    pin =
+        SnapshotPin.movePin(
+            pin,
+            service.environment(),
+            service.lake(),
+            service.log(),
+            service.proposer(),
+            service.peers(),
+            caller,
+            snapshotId,
+            executor);
   }
 
   private long getMinSnapshotId() {

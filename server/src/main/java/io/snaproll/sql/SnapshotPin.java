@@ -1,12 +1,16 @@
 package io.snaproll.sql;
 
 import io.snaproll.access.Caller;
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
 import io.snaproll.cluster.OpenTransactions;
+import io.snaproll.cluster.Peers;
+import io.snaproll.cluster.Proposer;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Hold;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Outcome;
+import io.snaproll.runtime.Environment;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +28,10 @@ final class SnapshotPin {
   /** A transaction of one tile has ended by then. */
   private static final long EARLY_PIN_DELAY_MILLIS = 10;
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final Proposer proposer;
+  private final Peers peers;
   private final Caller caller;
   private final Executor executor;
   private final long snapshotId;
@@ -35,33 +42,46 @@ final class SnapshotPin {
   private boolean isReleased;
   private boolean isReported;
 
-  private SnapshotPin(Cluster cluster, Caller caller, long snapshotId, Executor executor) {
-    this.cluster = cluster;
+  private SnapshotPin(
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Proposer proposer,
+      Peers peers,
+      Caller caller,
+      long snapshotId,
+      Executor executor) {
+    this.environment = environment;
+    this.lake = lake;
+    this.proposer = proposer;
+    this.peers = peers;
     this.caller = caller;
     this.executor = executor;
     this.snapshotId = snapshotId;
     // A tag or another pin holds an old snapshot, which leaves time for a short transaction.
     long retentionMillis = getRetentionMillis();
     long minDelayMillis = Math.min(MIN_DELAY_MILLIS, retentionMillis / 4);
-    postpone(
-        Math.max(
-            minDelayMillis, retentionMillis / 2 - cluster.log().getStalenessMillis(snapshotId)));
+    postpone(Math.max(minDelayMillis, retentionMillis / 2 - log.getStalenessMillis(snapshotId)));
     // The leader's pins count toward no caller's limit, so a healthy node must not need them. The
     // margin covers minDelayMillis, the session's maintenance interval and the commit.
     long marginMillis = Math.max(3 * minDelayMillis, retentionMillis / 8);
-    if (!cluster.log().isExpiringWithin(snapshotId, marginMillis)) {
+    if (!log.isExpiringWithin(snapshotId, marginMillis)) {
       isReported = true;
-      cluster.peers().getOpenTransactions().addTransaction(caller.getPrincipal(), snapshotId);
-    } else if (!cluster.state().isHeld(snapshotId)) {
+      peers.getOpenTransactions().addTransaction(caller.getPrincipal(), snapshotId);
+    } else if (!log.getState().isHeld(snapshotId)) {
       postpone(0);
-      cluster.environment().schedule(EARLY_PIN_DELAY_MILLIS, executor, this::createEarlyPin);
+      environment.schedule(EARLY_PIN_DELAY_MILLIS, executor, this::createEarlyPin);
     }
   }
 
   /** Returns {@code pin} if it has {@code snapshotId}. Otherwise releases and replaces it. */
   static SnapshotPin movePin(
       @Nullable SnapshotPin pin,
-      Cluster cluster,
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Proposer proposer,
+      Peers peers,
       Caller caller,
       long snapshotId,
       Executor executor) {
@@ -71,13 +91,13 @@ final class SnapshotPin {
       }
       pin.release();
     }
-    return new SnapshotPin(cluster, caller, snapshotId, executor);
+    return new SnapshotPin(environment, lake, log, proposer, peers, caller, snapshotId, executor);
   }
 
   /** Returns how often {@link #maintain} must be called. */
-  static long getMaintenanceIntervalMillis(Cluster cluster) {
+  static long getMaintenanceIntervalMillis(Lake lake) {
     return Math.clamp(
-        cluster.lake().config().snapshotRetentionMillis() / 8, 1, MAX_MAINTENANCE_INTERVAL_MILLIS);
+        lake.config().snapshotRetentionMillis() / 8, 1, MAX_MAINTENANCE_INTERVAL_MILLIS);
   }
 
   long snapshotId() {
@@ -86,7 +106,7 @@ final class SnapshotPin {
 
   /** Creates or renews the pin if that is due. */
   void maintain() {
-    if (isProposing || cluster.environment().monotonicMillis() < dueMillis) {
+    if (isProposing || environment.monotonicMillis() < dueMillis) {
       return;
     }
     String id = pinId != null ? pinId : Hold.SQL_PIN_PREFIX + UUID.randomUUID();
@@ -96,25 +116,22 @@ final class SnapshotPin {
         isHeld
             ? new Command.RenewPin(id, Hold.SQL_PIN_TTL_MILLIS, caller.getPrincipal())
             : new Command.CreatePin(id, snapshotId, Hold.SQL_PIN_TTL_MILLIS, caller.getPrincipal());
-    cluster.proposer().propose(command, outcome -> executor.execute(() -> handleOutcome(outcome)));
+    proposer.propose(command, outcome -> executor.execute(() -> handleOutcome(outcome)));
   }
 
   void release() {
     isReleased = true;
     stopReporting();
     if (pinId != null && !isProposing) {
-      cluster.proposer().propose(new Command.DeletePin(pinId, caller.getPrincipal()), _ -> {});
+      proposer.propose(new Command.DeletePin(pinId, caller.getPrincipal()), _ -> {});
     }
   }
 
   /** No statement waits for its pin, so only the permits bound the rate of these commands. */
   private void createEarlyPin() {
-    long nowMillis = cluster.environment().monotonicMillis();
+    long nowMillis = environment.monotonicMillis();
     if (!isReleased
-        && cluster
-            .peers()
-            .getOpenTransactions()
-            .tryAcquireEarlyPin(caller.getPrincipal(), nowMillis)) {
+        && peers.getOpenTransactions().tryAcquireEarlyPin(caller.getPrincipal(), nowMillis)) {
       maintain();
     }
   }
@@ -141,15 +158,15 @@ final class SnapshotPin {
   private void stopReporting() {
     if (isReported) {
       isReported = false;
-      cluster.peers().getOpenTransactions().removeTransaction(caller.getPrincipal(), snapshotId);
+      peers.getOpenTransactions().removeTransaction(caller.getPrincipal(), snapshotId);
     }
   }
 
   private void postpone(long delayMillis) {
-    dueMillis = cluster.environment().monotonicMillis() + delayMillis;
+    dueMillis = environment.monotonicMillis() + delayMillis;
   }
 
   private long getRetentionMillis() {
-    return cluster.lake().config().snapshotRetentionMillis();
+    return lake.config().snapshotRetentionMillis();
   }
 }

@@ -13,8 +13,13 @@ import io.snaproll.access.Caller;
 import io.snaproll.access.Permission;
 import io.snaproll.access.RequestOwners;
 import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.GrantLease;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.Peers;
+import io.snaproll.cluster.Proposer;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.lake.Lake;
 import io.snaproll.query.coordinate.Answer;
 import io.snaproll.query.coordinate.SchemaRetry;
 import io.snaproll.query.coordinate.ServeService;
@@ -73,7 +78,12 @@ public final class SqlService {
   /** Parsed statements, of which an engine may still describe one. */
   private record Preparation(CompletableFuture<List<Prepared>> statements) {}
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Proposer proposer;
+  private final Peers peers;
+  private final GrantLease grantLease;
   private final Supplier<ServeService> serveSupplier;
   private final FairExecutor parseExecutor;
   private final EnginePool analystEngines;
@@ -100,7 +110,12 @@ public final class SqlService {
   /** Sessions reserve from {@code memory}. */
   public SqlService(Cluster cluster, Supplier<ServeService> serveSupplier, MemoryAccount memory) {
     this.memory = memory;
-    this.cluster = cluster;
+    environment = cluster.environment();
+    lake = cluster.lake();
+    log = cluster.log();
+    proposer = cluster.proposer();
+    peers = cluster.peers();
+    grantLease = cluster.grantLease();
     this.serveSupplier = serveSupplier;
     schemaRetry = new SchemaRetry(cluster.log(), cluster.lake().catalog());
     Environment environment = cluster.environment();
@@ -116,13 +131,13 @@ public final class SqlService {
   /** Starts the time limit of a statement of {@code caller}. */
   public StatementTimer startTimer(Caller caller) {
     return new StatementTimer(
-        cluster.environment(),
+        environment,
         caller.role() == AccessRole.SELLER ? EVALUATION_TIMEOUT_MILLIS : ANALYST_TIMEOUT_MILLIS);
   }
 
   /** Returns the context of a new request of {@code owner}, which the caller closes. */
   public RequestContext createContext(MemoryPool pool, String owner) {
-    return new RequestContext(cluster.environment(), memory, pool, owner);
+    return new RequestContext(environment, memory, pool, owner);
   }
 
   /**
@@ -324,7 +339,7 @@ public final class SqlService {
   private CompletableFuture<Result> measureStaleness(
       SqlRequest request, Result result, RequestContext context) {
     Answer answer = result.answer();
-    long stalenessMillis = cluster.log().getStalenessMillis(answer.snapshotId());
+    long stalenessMillis = log.getStalenessMillis(answer.snapshotId());
     if (stalenessMillis <= request.options().maxStalenessMillis().orElse(Long.MAX_VALUE)) {
       return completedFuture(
           result.withAnswer(
@@ -404,8 +419,8 @@ public final class SqlService {
       @Override
       public Catalog getCatalog() {
         // The catalog shows the granted views, also to a statement that reads none.
-        if (request.caller().role() == AccessRole.SELLER && cluster.grantLease().isExpired()) {
-          throw cluster.grantLease().createExpiryError();
+        if (request.caller().role() == AccessRole.SELLER && grantLease.isExpired()) {
+          throw grantLease.createExpiryError();
         }
         return getPlanCache(request.options()).getCatalog(request.caller());
       }
@@ -442,14 +457,30 @@ public final class SqlService {
     }
   }
 
-  Cluster cluster() {
-    return cluster;
+  Environment environment() {
+    return environment;
+  }
+
+  Lake lake() {
+    return lake;
+  }
+
+  LogFollower log() {
+    return log;
+  }
+
+  Proposer proposer() {
+    return proposer;
+  }
+
+  Peers peers() {
+    return peers;
   }
 
   @SuppressWarnings("ReferenceEquality")
   private PlanCache getPlanCache(ReadOptions options) {
     Schema schema = findSchema(options);
-    if (schema != cluster.lake().schema()) {
+    if (schema != lake.schema()) {
       return taggedPlanCaches.get(schema, _ -> createPlanCache(schema, TAGGED_CACHE_HEAP_DIVISOR));
     }
     PlanCache cache = planCache;
@@ -461,11 +492,11 @@ public final class SqlService {
   }
 
   private PlanCache createPlanCache(Schema schema, int heapDivisor) {
-    return new PlanCache(schema, cluster.environment().heapBytes() / heapDivisor);
+    return new PlanCache(schema, environment.heapBytes() / heapDivisor);
   }
 
   private Schema findSchema(ReadOptions options) {
-    return cluster.state().findReadSchema(options.findFixedSnapshotId(cluster.state()));
+    return log.getState().findReadSchema(options.findFixedSnapshotId(log.getState()));
   }
 
   private Preparation parse(

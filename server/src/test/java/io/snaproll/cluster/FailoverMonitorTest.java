@@ -49,7 +49,7 @@ class FailoverMonitorTest {
     try (LocalCluster cluster = new LocalCluster()) {
       Cluster node = cluster.startNode(lake);
 
-      assertThat(node.isLeader()).isTrue();
+      assertThat(node.ownMembership().isLeader()).isTrue();
       assertThat(node.state().getRules().featureLevel()).isEqualTo(FeatureLevel.CURRENT);
     } finally {
       executor.shutdownNow();

@@ -31,7 +31,7 @@ public final class LocalCluster implements AutoCloseable {
     environments.add(new SystemEnvironment(failures::add));
     Cluster node = createNode(lake, member);
     node.start();
-    waitUntil(node::isMember, TIMEOUT);
+    waitUntil(node.ownMembership()::isMember, TIMEOUT);
     return node;
   }
 

@@ -111,7 +111,7 @@ class ReplicaLakeTest {
         new Cluster(
             environment, new LocalTransport.Network().connect(self), Lake.open(store), self);
     node.start();
-    LocalCluster.waitUntil(node::isMember, LocalCluster.TIMEOUT);
+    LocalCluster.waitUntil(node.ownMembership()::isMember, LocalCluster.TIMEOUT);
     return node;
   }
 

@@ -136,7 +136,7 @@ class SequencerTest {
   void drainedLeaderNamesItsSuccessor() throws Exception {
     Cluster other = nodes.startNode(lake);
     LocalCluster.commit(other, new Command.DrainMember(node.self()));
-    waitUntil(other::isLeader, TIMEOUT);
+    waitUntil(other.ownMembership()::isLeader, TIMEOUT);
     assertCommittedOnce();
   }
 

@@ -72,7 +72,7 @@ class StoreClockTest {
           new Cluster(
               environment, new LocalTransport.Network().connect(self), Lake.open(store), self);
       node.start();
-      LocalCluster.waitUntil(node::isMember, LocalCluster.TIMEOUT);
+      LocalCluster.waitUntil(node.ownMembership()::isMember, LocalCluster.TIMEOUT);
       return node.state().getLatest().commitTimeMillis();
     }
   }

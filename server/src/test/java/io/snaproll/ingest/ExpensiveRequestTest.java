@@ -13,7 +13,6 @@ import io.snaproll.ingest.parse.EventFormat;
 import io.snaproll.ingest.parse.EventParser;
 import io.snaproll.node.IngestPath;
 import io.snaproll.node.TestNode;
-import io.snaproll.query.coordinate.ServeService;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
@@ -59,7 +58,7 @@ class ExpensiveRequestTest {
   void isAcknowledgedOnlyOnceItIsVisible() throws Exception {
     long snapshotId = node.commitRows(16_000, 1);
 
-    assertThat(ServeService.getVisibleSnapshotId(node.getNode().getCluster()))
+    assertThat(node.getNode().getShardLocator().getVisibleSnapshotId())
         .isGreaterThanOrEqualTo(snapshotId);
   }
 
@@ -84,7 +83,7 @@ class ExpensiveRequestTest {
   void largeChunkOfALoadIsAcknowledgedOnlyOnceItIsVisible() throws Exception {
     long snapshotId = submitChunk(parseRows(40_001));
 
-    assertThat(ServeService.getVisibleSnapshotId(node.getNode().getCluster()))
+    assertThat(node.getNode().getShardLocator().getVisibleSnapshotId())
         .isGreaterThanOrEqualTo(snapshotId);
   }
 

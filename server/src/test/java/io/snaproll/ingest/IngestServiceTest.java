@@ -238,7 +238,8 @@ class IngestServiceTest {
         TIMEOUT);
     long latestId = commitUnreadFile(100_000);
 
-    VisibilityLag lag = new VisibilityLag(node);
+    VisibilityLag lag =
+        new VisibilityLag(node.environment(), node.lake(), node.log(), node.peers());
     other.peers().setServeProgress(new ServeProgress(new long[] {0b01}, latestId));
     waitUntil(() -> node.peers().getServeProgress(other.self()).hasShard(0), TIMEOUT);
     assertThat(lag.computeFreeRowCount()).isNegative();

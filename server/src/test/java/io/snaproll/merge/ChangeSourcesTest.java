@@ -26,7 +26,14 @@ final class ChangeSourcesTest {
     Arrays.fill(nextSnapshotIds, fixture.getLatestSnapshotId() + 1);
 
     assertThat(List.of("client", "server1", "server2", "server3"))
-        .map(nodeId -> new ChangeSources(fixture.cluster.nodes.get(nodeId).cluster))
+        .map(
+            nodeId ->
+                new ChangeSources(
+                    fixture.cluster.nodes.get(nodeId).cluster.environment(),
+                    fixture.cluster.nodes.get(nodeId).cluster.log(),
+                    fixture.cluster.nodes.get(nodeId).cluster.peers(),
+                    fixture.cluster.nodes.get(nodeId).cluster.self(),
+                    fixture.cluster.nodes.get(nodeId).cluster.bucketOwners()))
         .flatMap(
             sources ->
                 sources

@@ -41,7 +41,7 @@ final class MergeFixture {
     model = new MergeModel(lake.schema());
     cluster = new TestCluster(lake, seed);
     client = cluster.startServeNode("client");
-    cluster.waitUntil(client.cluster::isMember);
+    cluster.waitUntil(client.cluster.ownMembership()::isMember);
     for (String nodeId : mergeNodeIds) {
       TestCluster.Node node = start(nodeId);
       cluster.waitUntil(node::isCaughtUp);

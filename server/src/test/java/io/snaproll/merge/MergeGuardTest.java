@@ -121,7 +121,16 @@ final class MergeGuardTest {
     RowBatch key =
         RowText.parseKey(table, Collections.nCopies(table.keyColumnIndexes().size(), "1"));
     var result =
-        new RowLookups(fixture.client.cluster).lookUpRow(key, 0).thenApply(WeakReference::new);
+        new RowLookups(
+                fixture.client.cluster.environment(),
+                fixture.client.cluster.lake(),
+                fixture.client.cluster.log(),
+                fixture.client.cluster.transport(),
+                fixture.client.cluster.peers(),
+                fixture.client.cluster.self(),
+                fixture.client.cluster.bucketOwners())
+            .lookUpRow(key, 0)
+            .thenApply(WeakReference::new);
     fixture.cluster.waitUntil(result::isDone);
 
     System.gc();
@@ -185,7 +194,14 @@ final class MergeGuardTest {
 
   private static ChangeSubscription.Context createContext(MergeFixture fixture) {
     return new ChangeSubscription.Context(
-        fixture.client.cluster,
+        fixture.client.cluster.environment(),
+        fixture.client.cluster.lake(),
+        fixture.client.cluster.log(),
+        fixture.client.cluster.transport(),
+        fixture.client.cluster.peers(),
+        fixture.client.cluster.self(),
+        fixture.client.cluster.ownMembership(),
+        fixture.client.cluster.bucketOwners(),
         1,
         ALL_SHARD_IDS,
         ChangeFeed.LAST_STAGE,

@@ -278,7 +278,7 @@ final class MergeServiceTest {
     fixture.cluster.mergeStoreInterceptor = (_, key) -> failIf(key.startsWith("index/"));
     Node node = fixture.start("c");
     fixture.cluster.runFor(5_000);
-    assertThat(node.cluster.isMember()).isTrue();
+    assertThat(node.cluster.ownMembership().isMember()).isTrue();
     assertThat(countLocalIndexes(fixture)).isEqualTo(Map.of("a", 3, "b", 3, "c", 0));
     fixture.cluster.mergeStoreInterceptor = (_, _) -> {};
     fixture.cluster.waitUntil(

@@ -27,7 +27,7 @@ class ReplicaComparisonTest {
   ReplicaComparisonTest() throws IOException {
     fixture.propose(new Command.Barrier());
     subscriber = fixture.cluster.startServeNode("subscriber").cluster;
-    fixture.cluster.waitUntil(subscriber::isMember);
+    fixture.cluster.waitUntil(subscriber.ownMembership()::isMember);
   }
 
   @Test
@@ -55,7 +55,14 @@ class ReplicaComparisonTest {
     ChangeSubscription subscription =
         new ChangeSubscription(
             new ChangeSubscription.Context(
-                subscriber,
+                subscriber.environment(),
+                subscriber.lake(),
+                subscriber.log(),
+                subscriber.transport(),
+                subscriber.peers(),
+                subscriber.self(),
+                subscriber.ownMembership(),
+                subscriber.bucketOwners(),
                 1,
                 MergeFixture.ALL_SHARD_IDS,
                 ChangeFeed.LAST_STAGE,

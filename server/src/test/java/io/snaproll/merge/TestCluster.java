@@ -128,7 +128,17 @@ final class TestCluster {
       String region = role == Member.Role.SERVE ? nodeId : Member.DEFAULT_REGION;
       self = new Member(nodeId, random.nextLong(), nodeId, 1, List.of(role), false, region);
       cluster = new Cluster(this, this, nodeLake, self);
-      feed = new ChangeFeed(cluster);
+      feed =
+          new ChangeFeed(
+              cluster.environment(),
+              cluster.lake(),
+              cluster.log(),
+              cluster.transport(),
+              cluster.peers(),
+              cluster.self(),
+              cluster.ownMembership(),
+              cluster.bucketOwners(),
+              cluster.relayLinks());
       nodes.put(nodeId, this);
     }
 

@@ -24,7 +24,7 @@ class NodeTest {
         };
     try (TestNode testNode = new TestNode(directory, 60_000, failCheckpointAccess)) {
       Node node = testNode.getNode();
-      waitUntil(node.getCluster()::isMember, TIMEOUT);
+      waitUntil(node.getCluster().ownMembership()::isMember, TIMEOUT);
 
       assertThat(node.isReady()).isFalse();
       assertThatThrownBy(node::getServe)

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.snaproll.lake.LakeConfig;
-import io.snaproll.query.coordinate.ServeService;
 import io.snaproll.runtime.SmallHeapJvm;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.SchemaDefinition;
@@ -104,7 +103,7 @@ class SpillMemoryTest {
       rows.setBytes(3, i, text.getBytes(UTF_8));
     }
     long snapshotId = node.getIngest().submit(List.of(rows), null, 0).join();
-    waitUntil(() -> ServeService.getVisibleSnapshotId(node.getCluster()) >= snapshotId, TIMEOUT);
+    waitUntil(() -> node.getShardLocator().getVisibleSnapshotId() >= snapshotId, TIMEOUT);
     for (View view : schema.views()) {
       assertThat(node.getServe().countGroups(view)).isEqualTo(rowCount);
     }

@@ -12,7 +12,6 @@ import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.Member;
 import io.snaproll.merge.index.MemoryKeyIndexFactory;
-import io.snaproll.query.coordinate.ServeService;
 import io.snaproll.rollup.replica.RollupStorage;
 import io.snaproll.runtime.MemoryAccount;
 import io.snaproll.runtime.MemoryPool;
@@ -153,7 +152,7 @@ public final class TestNode implements AutoCloseable {
   }
 
   public void waitUntilVisible(long snapshotId) throws Exception {
-    waitUntil(() -> ServeService.getVisibleSnapshotId(node.getCluster()) >= snapshotId, TIMEOUT);
+    waitUntil(() -> node.getShardLocator().getVisibleSnapshotId() >= snapshotId, TIMEOUT);
   }
 
   @Override

@@ -212,12 +212,17 @@ final class Machine {
   }
 
   boolean isDrained() {
-    return node != null && node.getCluster().isDrained();
+    return node != null && node.getCluster().ownMembership().isDrained();
   }
 
   boolean isDrainComplete() {
     return isDrained()
-        && DrainProgress.measure(node.getCluster(), node.getCluster().self()).isComplete();
+        && DrainProgress.measure(
+                node.getCluster().lake(),
+                node.getCluster().log(),
+                node.getCluster().peers(),
+                node.getCluster().self())
+            .isComplete();
   }
 
   void pause(long durationMicros) {

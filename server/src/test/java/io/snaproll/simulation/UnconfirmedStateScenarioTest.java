@@ -119,7 +119,8 @@ class UnconfirmedStateScenarioTest {
 
   private static void assertRecreatedTagIsRefused(ScriptedCluster cluster, Machine survivor) {
     cluster.waitUntil(
-        "the survivor leads", () -> survivor.hasNode() && survivor.getCluster().isLeader());
+        "the survivor leads",
+        () -> survivor.hasNode() && survivor.getCluster().ownMembership().isLeader());
     cluster.commitCommand(survivor, new Command.DeleteTag("close"));
     cluster.commitCommand(survivor, new Command.CreateTag("close", null));
     cluster.scheduler.runFor(15 * SECOND);

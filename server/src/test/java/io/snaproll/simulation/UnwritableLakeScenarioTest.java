@@ -173,7 +173,7 @@ class UnwritableLakeScenarioTest {
     restarted.crash();
     restarted.start();
     cluster.waitUntil("the node has read the log", restarted::hasNode);
-    restarted.getCluster().markLakeUnwritable();
+    restarted.getCluster().ownMembership().markLakeUnwritable();
     cluster.scheduler.runFor(20 * SECOND);
 
     ScriptedCluster.Reply reply =
@@ -205,7 +205,7 @@ class UnwritableLakeScenarioTest {
     for (Machine machine : restarted) {
       machine.start();
       cluster.waitUntil("the node has read the log", machine::hasNode);
-      machine.getCluster().markLakeUnwritable();
+      machine.getCluster().ownMembership().markLakeUnwritable();
 
       cluster.waitUntil(
           "the restarted node serves the last commit",

@@ -21,9 +21,11 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.snaproll.access.Caller;
 import io.snaproll.access.Permission;
 import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.source.ErasureCheck;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.node.Node;
 import io.snaproll.node.NodeSourceLake;
@@ -80,7 +82,8 @@ public final class ApiRouter {
   }
 
   private final HttpAuthenticator authenticator;
-  private final Cluster cluster;
+  private final Lake lake;
+  private final LogFollower log;
   private final EventEndpoints events;
   private final SqlService sqlService;
   private final MemoryAccount memory;
@@ -95,27 +98,67 @@ public final class ApiRouter {
 
   public ApiRouter(Node node, NodeMetrics metrics, HttpAuthenticator authenticator) {
     this.authenticator = authenticator;
-    cluster = node.getCluster();
-    memory = node.getCluster().memory();
+    Cluster cluster = node.getCluster();
+    lake = cluster.lake();
+    log = cluster.log();
+    memory = cluster.memory();
     requestMetrics = metrics.getRequestMetrics();
-    events = new EventEndpoints(node);
-    sqlService = new SqlService(node.getCluster(), node::getServe);
-    SqlEndpoint sql = new SqlEndpoint(sqlService, node.getCluster());
-    QueryEndpoints queries = new QueryEndpoints(node);
-    SnapshotEndpoints snapshots = new SnapshotEndpoints(node.getCluster());
-    DrainEndpoints drains = new DrainEndpoints(node.getCluster());
-    PlacementEndpoints placement = new PlacementEndpoints(node.getCluster());
-    SchemaEndpoints schemas = new SchemaEndpoints(node.getCluster());
+    events = new EventEndpoints(node, cluster.environment(), cluster.lake(), cluster.log());
+    sqlService = new SqlService(cluster, node::getServe);
+    SqlEndpoint sql =
+        new SqlEndpoint(
+            sqlService,
+            cluster.environment(),
+            cluster.lake(),
+            cluster.log(),
+            cluster.proposer(),
+            cluster.peers());
+    QueryEndpoints queries =
+        new QueryEndpoints(
+            node,
+            cluster.environment(),
+            cluster.lake(),
+            cluster.log(),
+            cluster.proposer(),
+            cluster.peers());
+    SnapshotEndpoints snapshots =
+        new SnapshotEndpoints(
+            cluster.environment(), cluster.lake(), cluster.log(), cluster.proposer());
+    DrainEndpoints drains =
+        new DrainEndpoints(cluster.lake(), cluster.log(), cluster.proposer(), cluster.peers());
+    PlacementEndpoints placement =
+        new PlacementEndpoints(cluster.lake(), cluster.log(), cluster.proposer(), cluster.peers());
+    RowEndpoint rows =
+        new RowEndpoint(
+            cluster.lake(), cluster.log(), node.getRowLookups(), node.getSnapshotSelector());
+    SchemaEndpoints schemas =
+        new SchemaEndpoints(
+            cluster.environment(),
+            cluster.lake(),
+            cluster.log(),
+            cluster.proposer(),
+            cluster.self());
     NodeSourceLake sourceLake = new NodeSourceLake(node);
     ErasureEndpoints erasures =
-        new ErasureEndpoints(cluster, new ErasureCheck(sourceLake)::checkErasure);
+        new ErasureEndpoints(
+            cluster.lake(),
+            cluster.log(),
+            cluster.proposer(),
+            new ErasureCheck(sourceLake)::checkErasure);
     SourceEndpoints sources = new SourceEndpoints(sourceLake, cluster.proposer());
-    StatusEndpoints status = new StatusEndpoints(node);
+    StatusEndpoints status =
+        new StatusEndpoints(
+            node,
+            cluster.lake(),
+            cluster.log(),
+            cluster.peers(),
+            cluster.self(),
+            cluster.health(),
+            cluster.relayLinks());
     publicPagesByPath.put("/health/ready", status::getReadiness);
     publicPagesByPath.put("/health/live", _ -> status.getLiveness());
-    if (node.getCluster().self().hasRole(Role.SERVE)) {
-      publicPagesByPath.putAll(
-          DashboardPages.loadPages(node.getCluster().lake().config().lakeId()));
+    if (cluster.self().hasRole(Role.SERVE)) {
+      publicPagesByPath.putAll(DashboardPages.loadPages(cluster.lake().config().lakeId()));
     }
     pageRoute = new Route(POST, QUERIES_PATH, QUERY, (request, _) -> queries.postQueries(request));
     rollupRoute =
@@ -145,7 +188,7 @@ public final class ApiRouter {
                 READ_ROWS,
                 (request, name) ->
                     node.getSchemaRetry()
-                        .run(request.eventLoop(), () -> RowEndpoint.getRow(node, request, name))),
+                        .run(request.eventLoop(), () -> rows.getRow(request, name))),
             new Route(
                 POST, "/v1/tables/*/events", WRITE_EVENTS, confirmRefusal(events::postTableEvents)),
             new Route(
@@ -163,7 +206,8 @@ public final class ApiRouter {
                 POST,
                 "/v1/kafka/skips",
                 ADMINISTER,
-                afterSync((request, _) -> KafkaEndpoints.requestSkip(node, request))),
+                afterSync(
+                    (request, _) -> KafkaEndpoints.requestSkip(node, cluster.log(), request))),
             new Route(
                 GET, "/v1/sources", READ_METRICS, readCurrent((_, _) -> sources.listSources())),
             new Route(POST, "/v1/sources/*/resync", ADMINISTER, afterSync(sources::requestResync)),
@@ -237,18 +281,14 @@ public final class ApiRouter {
   /** For a handler that decides from the log's state what to write. */
   private Handler afterSync(Handler handler) {
     return (request, segment) ->
-        cluster
-            .log()
-            .syncOrFail()
+        log.syncOrFail()
             .thenComposeAsync(_ -> handler.apply(request, segment), request.eventLoop());
   }
 
   /** For a response that reports the log's state, and has no field for its staleness. */
   private Handler readCurrent(BiFunction<ApiRequest, String, ApiResponse> reader) {
     return (request, segment) ->
-        cluster
-            .confirmState()
-            .thenApplyAsync(_ -> reader.apply(request, segment), request.eventLoop());
+        log.confirmState().thenApplyAsync(_ -> reader.apply(request, segment), request.eventLoop());
   }
 
   /**
@@ -257,7 +297,7 @@ public final class ApiRouter {
    */
   private Handler confirmRefusal(Handler handler) {
     return (request, segment) -> {
-      int schemaVersion = cluster.lake().schema().version();
+      int schemaVersion = lake.schema().version();
       boolean hasKey = request.head().headers().contains(EventEndpoints.IDEMPOTENCY_KEY);
       boolean wasKeyCommitted = events.isKeyCommitted(request.head(), request.caller());
       return CompletableFuture.completedFuture(request)
@@ -270,9 +310,7 @@ public final class ApiRouter {
                     && !(hasKey && refusal.code() == ErrorCode.TOO_LARGE)) {
                   throw refusal;
                 }
-                return cluster
-                    .log()
-                    .syncOrFail()
+                return log.syncOrFail()
                     .thenApply(
                         _ -> {
                           if (!wasKeyCommitted
@@ -281,7 +319,7 @@ public final class ApiRouter {
                                 "an earlier request with this Idempotency-Key has committed;"
                                     + " retry");
                           }
-                          throw cluster.lake().schema().version() == schemaVersion
+                          throw lake.schema().version() == schemaVersion
                               ? refusal
                               : RequestException.unavailable(
                                   "the schema changed after the events were validated; retry");

@@ -1,11 +1,14 @@
 package io.snaproll.api.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.DrainProgress;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.Peers;
+import io.snaproll.cluster.Proposer;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
 import io.snaproll.schema.ValueText;
@@ -20,17 +23,23 @@ final class DrainEndpoints {
       int pendingShardCount,
       boolean leads) {}
 
-  private final Cluster cluster;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Proposer proposer;
+  private final Peers peers;
 
-  DrainEndpoints(Cluster cluster) {
-    this.cluster = cluster;
+  DrainEndpoints(Lake lake, LogFollower log, Proposer proposer, Peers peers) {
+    this.lake = lake;
+    this.log = log;
+    this.proposer = proposer;
+    this.peers = peers;
   }
 
   CompletableFuture<ApiResponse> startDrain(String nodeId) {
-    Membership membership = cluster.state().getMembership();
+    Membership membership = log.getState().getMembership();
     for (Member missing : membership.missingMembers()) {
       if (missing.nodeId().equals(nodeId)) {
-        return Proposals.propose(cluster.proposer(), new Command.DrainMember(missing))
+        return Proposals.propose(proposer, new Command.DrainMember(missing))
             .thenApply(
                 _ ->
                     ApiResponse.ofJson(
@@ -38,12 +47,12 @@ final class DrainEndpoints {
       }
     }
     Member member = requireMember(membership, nodeId);
-    return Proposals.propose(cluster.proposer(), new Command.DrainMember(member))
+    return Proposals.propose(proposer, new Command.DrainMember(member))
         .thenApply(_ -> describeProgress(member));
   }
 
   ApiResponse getProgress(String nodeId) {
-    Membership membership = cluster.state().getMembership();
+    Membership membership = log.getState().getMembership();
     for (Member member : membership.drainedMembers()) {
       if (member.nodeId().equals(nodeId)) {
         return describeProgress(member);
@@ -56,7 +65,7 @@ final class DrainEndpoints {
   }
 
   private ApiResponse describeProgress(Member member) {
-    DrainProgress progress = DrainProgress.measure(cluster, member);
+    DrainProgress progress = DrainProgress.measure(lake, log, peers, member);
     return ApiResponse.ofJson(
         HttpResponseStatus.OK,
         new DrainBody(

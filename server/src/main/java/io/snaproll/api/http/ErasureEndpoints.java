@@ -1,13 +1,15 @@
 package io.snaproll.api.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.Proposer;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Erasure;
 import io.snaproll.lake.ErasurePart;
 import io.snaproll.lake.Erasures;
 import io.snaproll.lake.Hold;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Retention;
 import io.snaproll.lake.SchemaCatalog;
@@ -36,22 +38,28 @@ final class ErasureEndpoints {
 
   record PartBody(String partId) {}
 
-  private final Cluster cluster;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Proposer proposer;
 
   /** Refuses or limits an erasure, so that it changes no current row of a source. */
   private final Function<Command.StartErasure, CompletableFuture<Command.StartErasure>> sourceCheck;
 
   ErasureEndpoints(
-      Cluster cluster,
+      Lake lake,
+      LogFollower log,
+      Proposer proposer,
       Function<Command.StartErasure, CompletableFuture<Command.StartErasure>> sourceCheck) {
     this.sourceCheck = sourceCheck;
-    this.cluster = cluster;
+    this.lake = lake;
+    this.log = log;
+    this.proposer = proposer;
   }
 
   CompletableFuture<ApiResponse> startErasure(ApiRequest request) {
     JsonNode body = request.readObject(Set.of("table", "columns", "keys", "part_ids"));
-    long baseSnapshotId = cluster.state().getLatest().id();
-    SchemaCatalog.Versions versions = cluster.lake().catalog().getVersions();
+    long baseSnapshotId = log.getState().getLatest().id();
+    SchemaCatalog.Versions versions = lake.catalog().getVersions();
     Table table = TableEndpoint.getTable(versions.getLatest(), body.path("table").asString(""));
     List<Integer> columnIndexes =
         readTexts(body.path("columns"), "columns").stream()
@@ -68,20 +76,20 @@ final class ErasureEndpoints {
     var command = new Command.StartErasure(erasure, versions.getLatest().version(), partIds);
     return sourceCheck
         .apply(command)
-        .thenCompose(checked -> Proposals.propose(cluster.proposer(), baseSnapshotId, checked))
+        .thenCompose(checked -> Proposals.propose(proposer, baseSnapshotId, checked))
         .thenApply(_ -> getProgress());
   }
 
   CompletableFuture<ApiResponse> stagePart(ApiRequest request) {
     JsonNode body = request.readObject(Set.of("table", "keys"));
-    Table table = TableEndpoint.getTable(cluster.lake().schema(), body.path("table").asString(""));
+    Table table = TableEndpoint.getTable(lake.schema(), body.path("table").asString(""));
     ErasurePart part = ErasurePart.create(table.id(), readKeys(body, table));
-    return Proposals.propose(cluster.proposer(), new Command.StageErasurePart(part))
+    return Proposals.propose(proposer, new Command.StageErasurePart(part))
         .thenApply(_ -> ApiResponse.ofJson(HttpResponseStatus.OK, new PartBody(part.id())));
   }
 
   ApiResponse getProgress() {
-    LakeState state = cluster.state();
+    LakeState state = log.getState();
     Erasures erasures = state.getErasures();
     long percent =
         switch (erasures.phase()) {
@@ -109,7 +117,7 @@ final class ErasureEndpoints {
       throw RequestException.invalid(
           "column " + name + " cannot be erased: it is a key or the version");
     }
-    Retention retention = cluster.state().getRetention();
+    Retention retention = log.getState().getRetention();
     List<Schema> schemas = versions.schemas();
     Stream.concat(
             schemas

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.AsciiString;
 import io.snaproll.access.Caller;
+import io.snaproll.cluster.LogFollower;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.IngestService;
@@ -21,6 +22,7 @@ import io.snaproll.ingest.parse.EventParser;
 import io.snaproll.ingest.parse.GzipInput;
 import io.snaproll.ingest.parse.ParseOptions;
 import io.snaproll.lake.CursorUpdate;
+import io.snaproll.lake.Lake;
 import io.snaproll.node.IngestPath;
 import io.snaproll.node.Node;
 import io.snaproll.node.RequestKeys;
@@ -67,15 +69,19 @@ final class EventEndpoints {
       List<RowBatch> batches, LongList lineNumbers, long rowCount, long digest) {}
 
   private final Node node;
+  private final Lake lake;
+  private final LogFollower log;
   private final Environment environment;
 
   private final Executor parseExecutor;
   private final Executor largeParseExecutor;
   private volatile long lakeStallEndMillis = Long.MIN_VALUE;
 
-  EventEndpoints(Node node) {
+  EventEndpoints(Node node, Environment environment, Lake lake, LogFollower log) {
     this.node = node;
-    environment = node.getCluster().environment();
+    this.lake = lake;
+    this.log = log;
+    this.environment = environment;
 
     parseExecutor =
         environment.createExecutor("parse", Math.clamp(environment.processorCount(), 2, 8));
@@ -102,12 +108,12 @@ final class EventEndpoints {
   }
 
   CompletableFuture<ApiResponse> postTableEvents(ApiRequest request, String tableName) {
-    Schema schema = node.getCluster().lake().schema();
+    Schema schema = lake.schema();
     return ingest(request, schema, TableEndpoint.getTable(schema, tableName));
   }
 
   CompletableFuture<ApiResponse> postEvents(ApiRequest request) {
-    return ingest(request, node.getCluster().lake().schema(), null);
+    return ingest(request, lake.schema(), null);
   }
 
   private CompletableFuture<ApiResponse> ingest(
@@ -145,7 +151,7 @@ final class EventEndpoints {
   /** A stall includes the time in which the producers' backlog arrives. */
   private boolean isLakeStalled() {
     long nowMillis = environment.monotonicMillis();
-    if (node.getCluster().log().getLogStalenessMillis() > MIN_LAKE_STALL_MILLIS) {
+    if (log.getLogStalenessMillis() > MIN_LAKE_STALL_MILLIS) {
       lakeStallEndMillis = nowMillis + MAX_LAKE_WAIT_MILLIS;
     }
     return nowMillis < lakeStallEndMillis;
@@ -179,8 +185,8 @@ final class EventEndpoints {
   }
 
   CompletableFuture<ApiResponse> getLoadFence(String tableName) {
-    Table table = TableEndpoint.getTable(node.getCluster().lake().schema(), tableName);
-    String fence = node.getCluster().state().findCursorPosition(LoadService.formatFenceName(table));
+    Table table = TableEndpoint.getTable(lake.schema(), tableName);
+    String fence = log.getState().findCursorPosition(LoadService.formatFenceName(table));
     return ApiResponse.ofJson(HttpResponseStatus.OK, new LoadFence(fence)).toFuture();
   }
 

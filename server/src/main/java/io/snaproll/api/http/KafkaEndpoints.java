@@ -1,5 +1,6 @@
 package io.snaproll.api.http;
 
+import io.snaproll.cluster.LogFollower;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.kafka.KafkaPosition;
@@ -15,7 +16,8 @@ import tools.jackson.databind.JsonNode;
 final class KafkaEndpoints {
   private KafkaEndpoints() {}
 
-  static CompletableFuture<ApiResponse> requestSkip(Node node, ApiRequest request) {
+  static CompletableFuture<ApiResponse> requestSkip(
+      Node node, LogFollower log, ApiRequest request) {
     JsonNode body =
         request.readObject(Set.of("table", "topic", "partition", "offset", "skip_count"));
     Long skipCount = ApiRequest.readInteger(body, "skip_count", 0, Integer.MAX_VALUE);
@@ -30,7 +32,7 @@ final class KafkaEndpoints {
     String name =
         KafkaPosition.formatCursorName(
             body.path("table").stringValue(), body.path("topic").stringValue(), partition);
-    String stored = node.getCluster().state().findCursorPosition(name);
+    String stored = log.getState().findCursorPosition(name);
     if (stored == null) {
       throw new RequestException(ErrorCode.NOT_FOUND, "the lake has no cursor " + name);
     }

@@ -18,6 +18,7 @@ import io.snaproll.merge.MergeService;
 import io.snaproll.node.Node;
 import io.snaproll.node.NodeSourceLake;
 import io.snaproll.query.coordinate.ServeService;
+import io.snaproll.query.coordinate.ShardLocator;
 import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.View;
@@ -45,12 +46,14 @@ public final class NodeMetrics {
   private final PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
   private final PrometheusRegistry registry;
   private final Cluster cluster;
+  private final ShardLocator shardLocator;
   private final RequestMetrics requestMetrics;
   private final Executor executor;
 
   public NodeMetrics(Node node, Path dataDirectory, PrometheusRegistry registry) {
     this.registry = registry;
     cluster = node.getCluster();
+    shardLocator = node.getShardLocator();
     requestMetrics = new RequestMetrics(registry);
     executor = cluster.environment().createExecutor("metrics", 1);
     addGauge("ready", "1 while the node is ready", () -> node.isReady() ? 1 : 0);
@@ -104,11 +107,14 @@ public final class NodeMetrics {
   }
 
   private void addMembershipMetrics() {
-    addGauge("leader", "1 while the node is the sequencer", () -> cluster.isLeader() ? 1 : 0);
+    addGauge(
+        "leader",
+        "1 while the node is the sequencer",
+        () -> cluster.ownMembership().isLeader() ? 1 : 0);
     addGauge(
         "has_leader",
         "1 while the node reaches a working sequencer",
-        () -> StatusEndpoints.findLeaderId(cluster) == null ? 0 : 1);
+        () -> StatusEndpoints.findLeaderId(cluster.log(), cluster.peers()) == null ? 0 : 1);
     addGauge(
         "members",
         "Members of the cluster, by whether this node reaches them",
@@ -129,7 +135,7 @@ public final class NodeMetrics {
     addGauge(
         "visible_snapshot_id",
         "Newest snapshot at which every shard can be read, or -1",
-        () -> (double) ServeService.getVisibleSnapshotId(cluster));
+        () -> (double) shardLocator.getVisibleSnapshotId());
     addGauge("pins", "Live pins", () -> cluster.state().getRetention().pins().size());
     addGauge("tags", "Tags", () -> cluster.state().getRetention().tags().size());
     addCounter("events", "Events in the lake", () -> cluster.state().getLatest().totalRowCount());
@@ -171,7 +177,7 @@ public final class NodeMetrics {
     if (!cluster.state().getMembership().getShardIds(self.nodeId()).isEmpty()) {
       snapshotIds.put("serve", cluster.peers().getServeProgress(self).snapshotId());
     }
-    snapshotIds.put("visible", ServeService.getVisibleSnapshotId(cluster));
+    snapshotIds.put("visible", shardLocator.getVisibleSnapshotId());
     return snapshotIds;
   }
 

@@ -1,9 +1,12 @@
 package io.snaproll.api.http;
 
 import com.google.common.collect.Lists;
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.Peers;
+import io.snaproll.cluster.Proposer;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
@@ -36,10 +39,16 @@ final class PlacementEndpoints {
       List<ViewBody> views,
       List<NodeBody> nodes) {}
 
-  private final Cluster cluster;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Proposer proposer;
+  private final Peers peers;
 
-  PlacementEndpoints(Cluster cluster) {
-    this.cluster = cluster;
+  PlacementEndpoints(Lake lake, LogFollower log, Proposer proposer, Peers peers) {
+    this.lake = lake;
+    this.log = log;
+    this.proposer = proposer;
+    this.peers = peers;
   }
 
   CompletableFuture<ApiResponse> setReplicas(ApiRequest request) {
@@ -53,32 +62,32 @@ final class PlacementEndpoints {
           "replicas=" + replicas + " must be a positive integer or \"all\"");
     }
     ApiResponse.reserveStream(request.context().get());
-    return Proposals.propose(cluster.proposer(), new Command.SetReplicas(replicaCount))
+    return Proposals.propose(proposer, new Command.SetReplicas(replicaCount))
         .thenApply(_ -> getPlacement(WorkLimits.NONE));
   }
 
   ApiResponse getPlacement(WorkLimits limits) {
-    Membership membership = cluster.state().getMembership();
+    Membership membership = log.getState().getMembership();
     List<NodeBody> nodes = new ArrayList<>();
     int pendingCopyCount = 0;
     for (Member member : membership.listMembers(Member.Role.SERVE)) {
       if (!membership.isDrained(member)) {
         BitSet assignedIds = membership.getShardIds(member.nodeId());
-        BitSet servedIds = BitSet.valueOf(cluster.peers().getServeProgress(member).shardIds());
+        BitSet servedIds = BitSet.valueOf(peers.getServeProgress(member).shardIds());
         int[] shardIds = assignedIds.stream().filter(servedIds::get).toArray();
         nodes.add(new NodeBody(member.nodeId(), member.formatUrl(), shardIds));
         servedIds.xor(assignedIds);
         pendingCopyCount += servedIds.cardinality();
       }
     }
-    LakeConfig config = cluster.lake().config();
+    LakeConfig config = lake.config();
     return ApiResponse.ofUnboundedJson(
         new PlacementBody(
             LakeConfig.formatReplicas(membership.resolveReplicaCount(config)),
             config.shardCount(),
             pendingCopyCount,
             Lists.transform(
-                cluster.lake().schema().views().stream()
+                lake.schema().views().stream()
                     .filter(view -> !view.dimensions().isEmpty())
                     .toList(),
                 PlacementEndpoints::describeView),

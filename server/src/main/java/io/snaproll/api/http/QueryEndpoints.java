@@ -2,13 +2,18 @@ package io.snaproll.api.http;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.Peers;
+import io.snaproll.cluster.Proposer;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.lake.Lake;
 import io.snaproll.node.Node;
 import io.snaproll.query.coordinate.Answer;
 import io.snaproll.query.coordinate.ServeService;
 import io.snaproll.query.plan.Query;
 import io.snaproll.query.plan.ReadOptions;
+import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.sql.RequestPin;
 import java.util.ArrayList;
@@ -28,9 +33,25 @@ final class QueryEndpoints {
       Set.of("queries", "min_snapshot", "snapshot", "tag", "max_staleness_ms");
 
   private final Node node;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Proposer proposer;
+  private final Peers peers;
 
-  QueryEndpoints(Node node) {
+  QueryEndpoints(
+      Node node,
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Proposer proposer,
+      Peers peers) {
     this.node = node;
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
+    this.proposer = proposer;
+    this.peers = peers;
   }
 
   CompletableFuture<ApiResponse> getRollup(ApiRequest request, String queryText) {
@@ -47,9 +68,7 @@ final class QueryEndpoints {
       if (e.code() != ErrorCode.INVALID_REQUEST) {
         throw e;
       }
-      return node.getCluster()
-          .confirmState()
-          .thenComposeAsync(_ -> parseAndRead.get(), request.eventLoop());
+      return log.confirmState().thenComposeAsync(_ -> parseAndRead.get(), request.eventLoop());
     }
   }
 
@@ -66,7 +85,14 @@ final class QueryEndpoints {
     if (query.options().csv()) {
       RequestContext context = request.context().get();
       return new RequestPin(
-              node.getCluster(), request.caller(), query.options(), request.eventLoop())
+              environment,
+              lake,
+              log,
+              proposer,
+              peers,
+              request.caller(),
+              query.options(),
+              request.eventLoop())
           .runRead(
               listener ->
                   serve.read(

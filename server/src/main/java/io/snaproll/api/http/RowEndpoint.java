@@ -1,12 +1,13 @@
 package io.snaproll.api.http;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
 import io.snaproll.common.RequestException;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.SourceGap;
 import io.snaproll.lake.SourceState;
+import io.snaproll.merge.RowLookups;
 import io.snaproll.merge.RowLookups.FoundRow;
-import io.snaproll.node.Node;
 import io.snaproll.query.coordinate.SnapshotSelector;
 import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.runtime.WorkLimits;
@@ -34,10 +35,20 @@ final class RowEndpoint {
   record RowBody(
       long snapshotId, long stalenessMs, List<String> columns, List<List<@Nullable Object>> rows) {}
 
-  private RowEndpoint() {}
+  private final Lake lake;
+  private final LogFollower log;
+  private final RowLookups lookups;
+  private final SnapshotSelector selector;
 
-  static CompletableFuture<ApiResponse> getRow(Node node, ApiRequest request, String tableName) {
-    Table table = TableEndpoint.getTable(node.getCluster().lake().schema(), tableName);
+  RowEndpoint(Lake lake, LogFollower log, RowLookups lookups, SnapshotSelector selector) {
+    this.lake = lake;
+    this.log = log;
+    this.lookups = lookups;
+    this.selector = selector;
+  }
+
+  CompletableFuture<ApiResponse> getRow(ApiRequest request, String tableName) {
+    Table table = TableEndpoint.getTable(lake.schema(), tableName);
     RowBatch key;
     ReadOptions options;
     try {
@@ -69,27 +80,25 @@ final class RowEndpoint {
       throw RequestException.invalid(String.valueOf(e.getMessage()));
     }
     WorkLimits limits = request.context().get();
-    return lookUpCompleteRow(node, key, options.minSnapshot())
-        .thenCompose(row -> respondOrRefresh(node, key, options, row, limits));
+    return lookUpCompleteRow(key, options.minSnapshot())
+        .thenCompose(row -> respondOrRefresh(key, options, row, limits));
   }
 
-  /** The replica may be ahead of this node, which must know the sources' gaps at its snapshot. */
-  private static CompletableFuture<FoundRow> lookUpCompleteRow(
-      Node node, RowBatch key, long minSnapshotId) {
-    Cluster cluster = node.getCluster();
-    SourceState source = cluster.state().getSources().findWriter(key.table().id());
+  /** The replica may be ahead of this which must know the sources' gaps at its snapshot. */
+  private CompletableFuture<FoundRow> lookUpCompleteRow(RowBatch key, long minSnapshotId) {
+    SourceState source = log.getState().getSources().findWriter(key.table().id());
     long copyId = source == null ? 0 : source.progress().copySnapshotId();
-    return node.getRowLookups()
+    return lookups
         .lookUpRow(key, Math.max(minSnapshotId, copyId))
         .thenCompose(
             row ->
-                source != null && row.snapshotId() > cluster.state().getLatest().id()
-                    ? cluster.log().syncOrFail().thenApply(_ -> row)
+                source != null && row.snapshotId() > log.getState().getLatest().id()
+                    ? log.syncOrFail().thenApply(_ -> row)
                     : CompletableFuture.completedFuture(row))
         .thenApply(
             row -> {
               SourceGap gap =
-                  cluster.state().getSources().findTableGap(key.table().id(), row.snapshotId());
+                  log.getState().getSources().findTableGap(key.table().id(), row.snapshotId());
               if (gap != null) {
                 throw RequestException.unavailable(gap.describeRefusal("table=" + key.table()));
               }
@@ -98,20 +107,18 @@ final class RowEndpoint {
   }
 
   /** The replica may lag, or this node may not know that its snapshot is still the newest. */
-  private static CompletableFuture<ApiResponse> respondOrRefresh(
-      Node node, RowBatch key, ReadOptions options, FoundRow row, WorkLimits limits) {
-    Cluster cluster = node.getCluster();
+  private CompletableFuture<ApiResponse> respondOrRefresh(
+      RowBatch key, ReadOptions options, FoundRow row, WorkLimits limits) {
     try {
       return CompletableFuture.completedFuture(
-          createResponse(cluster, key.table().id(), options, row, limits));
+          createResponse(key.table().id(), options, row, limits));
     } catch (RequestException _) {
-      return cluster
-          .confirmState()
+      return log.confirmState()
           .thenCompose(
               _ ->
                   lookUpCompleteRow(
-                      node, key, Math.max(row.snapshotId(), cluster.state().getLatest().id())))
-          .thenApply(newer -> createResponse(cluster, key.table().id(), options, newer, limits));
+                      key, Math.max(row.snapshotId(), log.getState().getLatest().id())))
+          .thenApply(newer -> createResponse(key.table().id(), options, newer, limits));
     }
   }
 
@@ -138,10 +145,10 @@ final class RowEndpoint {
             .formatted(RowText.listKeyNames(table), MIN_SNAPSHOT, MAX_STALENESS));
   }
 
-  private static ApiResponse createResponse(
-      Cluster cluster, int tableId, ReadOptions options, FoundRow row, WorkLimits limits) {
-    Schema schema = cluster.lake().catalog().getVersions().findSchema(row.snapshotId());
-    long stalenessMillis = SnapshotSelector.checkStaleness(cluster, options, row.snapshotId());
+  private ApiResponse createResponse(
+      int tableId, ReadOptions options, FoundRow row, WorkLimits limits) {
+    Schema schema = lake.catalog().getVersions().findSchema(row.snapshotId());
+    long stalenessMillis = selector.checkStaleness(options, row.snapshotId());
     List<Column> columns = schema.tables().get(tableId).columns();
     if (row.values().size() > columns.size()) {
       throw RequestException.unavailable(

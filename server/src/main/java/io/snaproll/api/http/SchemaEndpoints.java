@@ -2,14 +2,18 @@ package io.snaproll.api.http;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.Proposer;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.Lake;
+import io.snaproll.lake.Member;
 import io.snaproll.lake.Outcome;
 import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.lake.SchemaHistory;
+import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.DdlLimits;
@@ -71,16 +75,23 @@ final class SchemaEndpoints {
 
   record PlanBody(List<String> lines) {}
 
-  private final Cluster cluster;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Proposer proposer;
+  private final Member self;
 
   /** Compiles a change and runs its views in DuckDB. */
   private final Executor executor;
 
   private boolean isDuckDbLoaded;
 
-  SchemaEndpoints(Cluster cluster) {
-    this.cluster = cluster;
-    executor = cluster.environment().createExecutor("schema", 1);
+  SchemaEndpoints(
+      Environment environment, Lake lake, LogFollower log, Proposer proposer, Member self) {
+    this.lake = lake;
+    this.log = log;
+    this.proposer = proposer;
+    this.self = self;
+    executor = environment.createExecutor("schema", 1);
   }
 
   ApiResponse getSchema(WorkLimits limits) {
@@ -88,7 +99,7 @@ final class SchemaEndpoints {
   }
 
   CompletableFuture<ApiResponse> getPlan(ApiRequest request, String viewName) {
-    Schema schema = cluster.lake().schema();
+    Schema schema = lake.schema();
     View view =
         schema
             .findView(viewName)
@@ -117,16 +128,14 @@ final class SchemaEndpoints {
     }
     WorkLimits limits = request.context().get();
     ApiResponse.reserveStream(limits);
-    limits.reserve(estimateRetainedBytes(cluster.lake().schema()));
-    return cluster
-        .log()
-        .syncOrFail()
+    limits.reserve(estimateRetainedBytes(lake.schema()));
+    return log.syncOrFail()
         .thenComposeAsync(
             _ -> propose(baseVersion.intValue(), body.path("ddl").asString()), executor);
   }
 
   private CompletableFuture<ApiResponse> propose(int baseVersion, String ddl) {
-    List<Schema> schemas = cluster.lake().catalog().getVersions().schemas();
+    List<Schema> schemas = lake.catalog().getVersions().schemas();
     if (baseVersion >= schemas.size()) {
       throw new RequestException(
           ErrorCode.CONFLICT,
@@ -136,12 +145,11 @@ final class SchemaEndpoints {
     SchemaDefinition definition;
     List<String> warnings;
     try {
-      DdlLimits.checkHistory(
-          cluster.lake().catalog().getVersions().history().sumDdlLength(baseVersion), ddl);
+      DdlLimits.checkHistory(lake.catalog().getVersions().history().sumDdlLength(baseVersion), ddl);
       definition = SchemaDefinition.capture(schemas.get(baseVersion), ddl);
       Schema changed = definition.compileChange(schemas.get(baseVersion));
       DdlLimits.checkViewCount(
-          schemas.get(baseVersion).views().size(), changed, cluster.lake().config().shardCount());
+          schemas.get(baseVersion).views().size(), changed, lake.config().shardCount());
       DdlLimits.checkViewSizes(schemas.get(baseVersion).views(), changed);
       DdlLimits.checkConstraintSizes(schemas.get(baseVersion).tables(), changed);
       checkSpaceForDuckDb();
@@ -150,13 +158,11 @@ final class SchemaEndpoints {
     } catch (SchemaException | IOException e) {
       throw RequestException.invalid(String.valueOf(e.getMessage()));
     }
-    int stepCount = Backfill.computeStepCount(cluster.state().getLatest().totalRowCount());
+    int stepCount = Backfill.computeStepCount(log.getState().getLatest().totalRowCount());
     CompletableFuture<Outcome> decided = new CompletableFuture<>();
-    cluster
-        .proposer()
-        .propose(
-            Command.ChangeSchema.create(schemas.get(baseVersion), definition, stepCount),
-            decided::complete);
+    proposer.propose(
+        Command.ChangeSchema.create(schemas.get(baseVersion), definition, stepCount),
+        decided::complete);
     return decided.thenApplyAsync(
         outcome ->
             switch (outcome) {
@@ -176,15 +182,15 @@ final class SchemaEndpoints {
     if (!isDuckDbLoaded && directory.getUsableSpace() < DUCKDB_LIBRARY_BYTES) {
       throw RequestException.unavailable(
           "a schema change needs %d MiB of free space in java.io.tmpdir=%s on node %s"
-              .formatted(DUCKDB_LIBRARY_BYTES >> 20, directory, cluster.self().nodeId()));
+              .formatted(DUCKDB_LIBRARY_BYTES >> 20, directory, self.nodeId()));
     }
   }
 
   private ApiResponse describeSchema(List<String> warnings, WorkLimits limits) {
-    SchemaCatalog.Versions versions = cluster.lake().catalog().getVersions();
+    SchemaCatalog.Versions versions = lake.catalog().getVersions();
     Schema schema = versions.getLatest();
     List<ChangeBody> changes = new ArrayList<>();
-    changes.add(new ChangeBody(0, 0, cluster.lake().config().schema().ddl()));
+    changes.add(new ChangeBody(0, 0, lake.config().schema().ddl()));
     for (SchemaHistory.Change change : versions.history().changes()) {
       changes.add(new ChangeBody(changes.size(), change.snapshotId(), change.definition().ddl()));
     }

@@ -4,17 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.Proposer;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Erasures;
 import io.snaproll.lake.Hold;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Outcome;
 import io.snaproll.lake.PinLimits;
 import io.snaproll.lake.Rebuild;
 import io.snaproll.lake.SnapshotTimeline;
+import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ValueText;
@@ -60,12 +63,18 @@ final class SnapshotEndpoints {
     }
   }
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Proposer proposer;
   private final Executor timelineExecutor;
 
-  SnapshotEndpoints(Cluster cluster) {
-    this.cluster = cluster;
-    timelineExecutor = cluster.environment().createExecutor("timeline", 2);
+  SnapshotEndpoints(Environment environment, Lake lake, LogFollower log, Proposer proposer) {
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
+    this.proposer = proposer;
+    timelineExecutor = environment.createExecutor("timeline", 2);
   }
 
   CompletableFuture<ApiResponse> createPin(ApiRequest request) {
@@ -105,20 +114,20 @@ final class SnapshotEndpoints {
     }
     CompletableFuture<Long> taggedId =
         asOfMillis == null
-            ? cluster.log().syncOrFail().thenApply(_ -> requireNonNull(snapshotId))
+            ? log.syncOrFail().thenApply(_ -> requireNonNull(snapshotId))
             : awaitCommitAfter(asOfMillis)
                 .thenApplyAsync(_ -> findFinalCommit(asOfMillis).snapshotId(), timelineExecutor);
     return taggedId.thenComposeAsync(
         id -> {
-          long baseSnapshotId = cluster.state().getLatest().id();
-          return Proposals.propose(cluster.proposer(), baseSnapshotId, createTagCommand(name, id))
+          long baseSnapshotId = log.getState().getLatest().id();
+          return Proposals.propose(proposer, baseSnapshotId, createTagCommand(name, id))
               .thenApply(outcome -> describeOutcome(outcome, this::describeTag));
         },
         timelineExecutor);
   }
 
   private Command createTagCommand(String name, long snapshotId) {
-    LakeState state = cluster.state();
+    LakeState state = log.getState();
     if (snapshotId < state.getErasures().cutoffSnapshotId()
         && state.findQueryableCommitTime(snapshotId).isEmpty()) {
       checkNoViewReadsErasedColumn(state.getErasures(), snapshotId);
@@ -127,16 +136,14 @@ final class SnapshotEndpoints {
       return snapshotId > state.getLatest().id()
           ? new Command.CreateTag(name, snapshotId)
           : new Command.CreatePastTag(
-              name,
-              snapshotId,
-              SnapshotTimeline.readRecordedTime(cluster.lake(), state, snapshotId));
+              name, snapshotId, SnapshotTimeline.readRecordedTime(lake, state, snapshotId));
     } catch (IOException e) {
       throw refuseUnreadableTimes(e);
     }
   }
 
   private void checkNoViewReadsErasedColumn(Erasures erasures, long snapshotId) {
-    for (View view : cluster.lake().catalog().getVersions().findSchema(snapshotId).views()) {
+    for (View view : lake.catalog().getVersions().findSchema(snapshotId).views()) {
       String columnName = erasures.findColumnOf(view);
       if (columnName != null) {
         throw new RequestException(
@@ -160,7 +167,7 @@ final class SnapshotEndpoints {
   }
 
   private TagBody describeTag(Hold tag) {
-    Rebuild rebuild = cluster.state().getRebuilds().findRebuild(tag.snapshotId());
+    Rebuild rebuild = log.getState().getRebuilds().findRebuild(tag.snapshotId());
     return new TagBody(
         tag.name(),
         tag.snapshotId(),
@@ -174,11 +181,9 @@ final class SnapshotEndpoints {
   }
 
   CompletableFuture<ApiResponse> listTags(WorkLimits limits) {
-    return cluster
-        .log()
-        .syncOrFail()
+    return log.syncOrFail()
         .thenApply(
-            _ -> cluster.state().getRetention().tags().stream().map(this::describeTag).toList())
+            _ -> log.getState().getRetention().tags().stream().map(this::describeTag).toList())
         .thenApply(
             tags ->
                 ApiResponse.ofUnboundedJson(
@@ -217,7 +222,7 @@ final class SnapshotEndpoints {
   private SnapshotTimeline.Commit findCommit(long timeMillis) {
     SnapshotTimeline.Commit commit;
     try {
-      commit = SnapshotTimeline.findAsOf(cluster.lake(), cluster.state(), timeMillis);
+      commit = SnapshotTimeline.findAsOf(lake, log.getState(), timeMillis);
     } catch (IOException e) {
       throw refuseUnreadableTimes(e);
     }
@@ -260,9 +265,7 @@ final class SnapshotEndpoints {
    * entry gets its time before it is written, so only a later one shows that none is in flight.
    */
   private CompletableFuture<?> awaitCommitAfter(long timeMillis) {
-    return cluster
-        .log()
-        .syncOrFail()
+    return log.syncOrFail()
         .thenCompose(_ -> commitBarrierUnlessPast(timeMillis))
         .thenCompose(
             _ -> {
@@ -271,9 +274,7 @@ final class SnapshotEndpoints {
                 return CompletableFuture.completedFuture(null);
               }
               CompletableFuture<Void> timer = new CompletableFuture<>();
-              cluster
-                  .environment()
-                  .schedule(remainingMillis, timelineExecutor, () -> timer.complete(null));
+              environment.schedule(remainingMillis, timelineExecutor, () -> timer.complete(null));
               return timer.thenCompose(_ -> commitBarrierUnlessPast(timeMillis));
             });
   }
@@ -281,15 +282,15 @@ final class SnapshotEndpoints {
   private CompletableFuture<Outcome> commitBarrierUnlessPast(long timeMillis) {
     return getLatestCommitTimeMillis() > timeMillis
         ? CompletableFuture.completedFuture(new Outcome.Applied())
-        : Proposals.propose(cluster.proposer(), new Command.Barrier());
+        : Proposals.propose(proposer, new Command.Barrier());
   }
 
   private long getLatestCommitTimeMillis() {
-    return cluster.state().getLatest().commitTimeMillis();
+    return log.getState().getLatest().commitTimeMillis();
   }
 
   private CompletableFuture<ApiResponse> propose(Command command, Function<Hold, Object> toBody) {
-    return Proposals.propose(cluster.proposer(), command)
+    return Proposals.propose(proposer, command)
         .thenApply(outcome -> describeOutcome(outcome, toBody));
   }
 

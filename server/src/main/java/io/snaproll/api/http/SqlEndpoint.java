@@ -5,9 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.Peers;
+import io.snaproll.cluster.Proposer;
 import io.snaproll.common.RequestException;
+import io.snaproll.lake.Lake;
 import io.snaproll.query.plan.ReadOptions;
+import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.ValueText;
 import io.snaproll.sql.ParameterType;
@@ -42,11 +46,25 @@ final class SqlEndpoint {
   private static final Pattern ORDINARY_TIME = Pattern.compile("\\d{4}-.*\\d");
 
   private final SqlService sql;
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Proposer proposer;
+  private final Peers peers;
 
-  SqlEndpoint(SqlService sql, Cluster cluster) {
+  SqlEndpoint(
+      SqlService sql,
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Proposer proposer,
+      Peers peers) {
     this.sql = sql;
-    this.cluster = cluster;
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
+    this.proposer = proposer;
+    this.peers = peers;
   }
 
   CompletableFuture<ApiResponse> postSql(ApiRequest request) {
@@ -87,8 +105,16 @@ final class SqlEndpoint {
     Prepared statement = statements.getFirst();
     context.reserve(statement.getSizeBytes());
     List<@Nullable Object> values = readParameters(parameters, statement.parameterTypes(), context);
-    long timeMillis = cluster.environment().currentTimeMillis();
-    return new RequestPin(cluster, request.caller(), sqlRequest.options(), request.eventLoop())
+    long timeMillis = environment.currentTimeMillis();
+    return new RequestPin(
+            environment,
+            lake,
+            log,
+            proposer,
+            peers,
+            request.caller(),
+            sqlRequest.options(),
+            request.eventLoop())
         .runRead(
             listener ->
                 sql.select(

@@ -3,11 +3,15 @@ package io.snaproll.api.http;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.NodeHealth;
+import io.snaproll.cluster.Peers;
 import io.snaproll.cluster.Peers.ServeProgress;
+import io.snaproll.cluster.RelayLinks;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.kafka.KafkaConsumers.StoppedPartition;
 import io.snaproll.ingest.source.SourceStatus;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Verification;
 import io.snaproll.node.Node;
@@ -71,48 +75,65 @@ final class StatusEndpoints {
       List<ShardStatus> shards) {}
 
   private final Node node;
-  private final Cluster cluster;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Peers peers;
+  private final Member self;
+  private final NodeHealth health;
+  private final RelayLinks relayLinks;
 
-  StatusEndpoints(Node node) {
+  StatusEndpoints(
+      Node node,
+      Lake lake,
+      LogFollower log,
+      Peers peers,
+      Member self,
+      NodeHealth health,
+      RelayLinks relayLinks) {
     this.node = node;
-    cluster = node.getCluster();
+    this.lake = lake;
+    this.log = log;
+    this.peers = peers;
+    this.self = self;
+    this.health = health;
+    this.relayLinks = relayLinks;
   }
 
   /** Returns the node id of the sequencer, or null during a failover. */
-  static @Nullable String findLeaderId(Cluster cluster) {
-    Member leader = cluster.state().getLeader();
-    return leader != null && cluster.peers().canLead(leader) ? leader.nodeId() : null;
+  static @Nullable String findLeaderId(LogFollower log, Peers peers) {
+    Member leader = log.getState().getLeader();
+    return leader != null && peers.canLead(leader) ? leader.nodeId() : null;
   }
 
   ApiResponse getStatus(WorkLimits limits) {
-    List<Member> members = cluster.state().getMembership().members();
+    List<Member> members = log.getState().getMembership().members();
     List<ShardStatus> shards = new ArrayList<>();
     for (Member member : members) {
-      ServeProgress progress = cluster.peers().getReportedServeProgress(member);
-      for (int shardId = 0; shardId < cluster.lake().config().shardCount(); shardId++) {
+      ServeProgress progress = peers.getReportedServeProgress(member);
+      for (int shardId = 0; shardId < lake.config().shardCount(); shardId++) {
         if (progress.hasShard(shardId)) {
           shards.add(new ShardStatus(shardId, member.nodeId(), progress.snapshotId()));
         }
       }
     }
-    long visibleId = ServeService.getVisibleSnapshotId(cluster);
-    long committedId = cluster.state().getLatest().id();
-    Member upstream = cluster.relayLinks().findUpstream();
-    Verification verification = cluster.state().getLastVerification();
+    long visibleId = node.getShardLocator().getVisibleSnapshotId();
+    long committedId = log.getState().getLatest().id();
+    Member upstream = relayLinks.findUpstream();
+    Verification verification = log.getState().getLastVerification();
     return ApiResponse.ofUnboundedJson(
         new Status(
-            cluster.lake().config().lakeId(),
-            cluster.self().nodeId(),
-            findLeaderId(cluster),
-            !cluster.health().isLakeDown(),
+            lake.config().lakeId(),
+            self.nodeId(),
+            findLeaderId(log, peers),
+            !health.isLakeDown(),
             upstream == null ? null : upstream.nodeId(),
             committedId,
             visibleId < 0 ? null : visibleId,
-            cluster.state().getOldestRetainedSnapshotId(),
+            log.getState().getOldestRetainedSnapshotId(),
             verification == null ? null : new VerificationStatus(verification),
             new NodeSourceLake(node).listStatuses().stream().map(SourceSummary::new).toList(),
             members.stream().map(this::describe).toList(),
-            cluster.state().getMembership().missingMembers().stream().map(Member::nodeId).toList(),
+            log.getState().getMembership().missingMembers().stream().map(Member::nodeId).toList(),
             node.getKafkaConsumers().listStoppedPartitions(),
             shards),
         shards.size() * SHARD_STATUS_BYTES,
@@ -129,8 +150,8 @@ final class StatusEndpoints {
     if (!(isForRequests ? node.isReadyForRequests() : node.isReady())) {
       throw RequestException.unavailable(
           "node "
-              + cluster.self().nodeId()
-              + (cluster.health().hasLocalWriteFailure()
+              + self.nodeId()
+              + (health.hasLocalWriteFailure()
                   ? " cannot write to the lake; its log has the error"
                   : " is catching up, stale, partitioned, drained or shutting down"));
     }
@@ -155,7 +176,7 @@ final class StatusEndpoints {
         member.formatUrl(),
         member.roles().stream().map(role -> role.name().toLowerCase(Locale.ROOT)).toList(),
         member.region(),
-        cluster.peers().isLive(member),
-        cluster.state().getMembership().isDrained(member));
+        peers.isLive(member),
+        log.getState().getMembership().isDrained(member));
   }
 }

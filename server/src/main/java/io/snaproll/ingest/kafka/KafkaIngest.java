@@ -3,12 +3,14 @@ package io.snaproll.ingest.kafka;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.kafka.KafkaConsumers.Mapping;
 import io.snaproll.ingest.kafka.Topics.Topic;
 import io.snaproll.lake.CursorUpdate;
+import io.snaproll.lake.Lake;
+import io.snaproll.lake.Member;
 import io.snaproll.lake.Outcome;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.FailureLog;
@@ -70,7 +72,7 @@ public final class KafkaIngest implements AutoCloseable {
   public interface Sink
       extends BiFunction<List<RowBatch>, List<CursorUpdate>, CompletableFuture<Long>> {}
 
-  private final Cluster cluster;
+  private final LogFollower log;
   private final Environment environment;
   private final KafkaSettings settings;
   private final Sink sink;
@@ -107,19 +109,22 @@ public final class KafkaIngest implements AutoCloseable {
 
   /** Throws IllegalArgumentException for properties that the Kafka client refuses. */
   public KafkaIngest(
-      Cluster cluster,
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Member self,
       KafkaSettings settings,
       Sink sink,
       KafkaConsumers consumers,
       KafkaStatistics statistics) {
     this.consumers = consumers;
-    this.cluster = cluster;
+    this.log = log;
     this.settings = settings;
     this.sink = sink;
     this.statistics = statistics;
-    environment = cluster.environment();
+    this.environment = environment;
     failureLog = new FailureLog(environment);
-    Map<String, Object> properties = settings.buildClientProperties(cluster.self().nodeId());
+    Map<String, Object> properties = settings.buildClientProperties(self.nodeId());
     String deadLetterTopic = settings.deadLetterTopic();
     try {
       consumer = new KafkaConsumer<>(properties, keyDeserializer, valueDeserializer);
@@ -131,7 +136,7 @@ public final class KafkaIngest implements AutoCloseable {
           "--kafka-config: " + Throwables.getRootCause(e).getMessage(), e);
     }
     topics = new Topics(admin);
-    partitions = new Partitions(cluster, settings, consumer, topics, deadLetters);
+    partitions = new Partitions(environment, lake, log, settings, consumer, topics, deadLetters);
   }
 
   /** Takes partitions once {@code ready}, so that a node that catches up holds nothing. */
@@ -271,7 +276,7 @@ public final class KafkaIngest implements AutoCloseable {
       return;
     }
     // The sink would wait for the cursors, but they cannot come back.
-    Outcome.Refused conflict = cluster.state().findCursorConflict(updates);
+    Outcome.Refused conflict = log.getState().findCursorConflict(updates);
     if (conflict != null) {
       throw new RequestException(conflict.code(), conflict.detail());
     }

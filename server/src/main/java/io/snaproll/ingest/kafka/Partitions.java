@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.MoreCollectors;
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
 import io.snaproll.common.Json;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.kafka.KafkaConsumers.StopPosition;
 import io.snaproll.ingest.kafka.Topics.Topic;
 import io.snaproll.lake.CursorUpdate;
+import io.snaproll.lake.Lake;
+import io.snaproll.runtime.Environment;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import java.time.Duration;
@@ -50,7 +52,9 @@ final class Partitions {
 
   private record StopReport(String error, StopPosition position) {}
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
   private final KafkaSettings settings;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Topics topics;
@@ -75,12 +79,16 @@ final class Partitions {
   private long nextStateCheckMillis = Long.MIN_VALUE;
 
   Partitions(
-      Cluster cluster,
+      Environment environment,
+      Lake lake,
+      LogFollower log,
       KafkaSettings settings,
       KafkaConsumer<byte[], byte[]> consumer,
       Topics topics,
       @Nullable DeadLetters deadLetters) {
-    this.cluster = cluster;
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
     this.settings = settings;
     this.consumer = consumer;
     this.topics = topics;
@@ -123,7 +131,7 @@ final class Partitions {
   /** Opens new partitions and retries stopped ones. No commit may be in flight. */
   void openReaders(Consumer<RowBatch> output) {
     cursorsByTable.clear();
-    long nowMillis = cluster.environment().monotonicMillis();
+    long nowMillis = environment.monotonicMillis();
     stopReports.keySet().retainAll(stops.keySet());
     stops.forEach(this::reportStop);
     boolean checksStates = nowMillis >= nextStateCheckMillis;
@@ -165,11 +173,7 @@ final class Partitions {
   /** A refused commit would also hold back the node's other topics. */
   private void checkTableIsWritable(String table) {
     Optional<String> refusal =
-        cluster
-            .lake()
-            .schema()
-            .findTable(table)
-            .map(cluster.state().getSources()::findWriteRefusal);
+        lake.schema().findTable(table).map(log.getState().getSources()::findWriteRefusal);
     if (refusal.isPresent()) {
       throw PartitionStoppedException.createUnskippable(refusal.get());
     }
@@ -181,7 +185,7 @@ final class Partitions {
         _ ->
             new TreeMap<>(
                 Maps.transformValues(
-                    cluster.state().findCursorPositions(KafkaPosition.formatCursorPrefix(table)),
+                    log.getState().findCursorPositions(KafkaPosition.formatCursorPrefix(table)),
                     KafkaPosition::decode)));
   }
 
@@ -190,7 +194,7 @@ final class Partitions {
     String cursorName =
         KafkaPosition.formatCursorName(source.table(), partition.topic(), partition.partition());
     Topic topic = requireNonNull(topicsByName.get(partition.topic()));
-    String stored = cluster.state().findCursorPosition(cursorName);
+    String stored = log.getState().findCursorPosition(cursorName);
     if (stored == null && isKnownToLackLeader(partition)) {
       // The request for its first offset would time out, and rewind all other partitions.
       return;
@@ -209,7 +213,7 @@ final class Partitions {
         new TombstoneRetention(
             () -> topics.findDeleteRetention(partition.topic()),
             () -> topics.requestEndOffset(partition),
-            cluster.environment()::currentTimeMillis);
+            environment::currentTimeMillis);
     readers.put(
         partition,
         new PartitionReader(
@@ -260,14 +264,14 @@ final class Partitions {
   private Schema fetchCurrentSchema() {
     if (!schemaCurrent) {
       CompletableFuture<Boolean> sync = new CompletableFuture<>();
-      cluster.log().sync(sync::complete);
+      log.sync(sync::complete);
       if (!sync.join()) {
         throw RequestException.unavailable(
             "cannot read the current schema, because the lake is unreachable");
       }
       schemaCurrent = true;
     }
-    return cluster.lake().schema();
+    return lake.schema();
   }
 
   /** Fetches records for up to {@code timeout}, and hands their rows to {@code output}. */
@@ -284,7 +288,7 @@ final class Partitions {
     Object previousConnectionCount = connectionCount;
     connectionCount = connectionCountMetric.metricValue();
     boolean reconnected = !connectionCount.equals(previousConnectionCount);
-    Schema schema = cluster.lake().schema();
+    Schema schema = lake.schema();
     Set<TopicPartition> paused = consumer.paused();
     for (TopicPartition partition : readers.keySet()) {
       if (paused.contains(partition)) {
@@ -404,7 +408,7 @@ final class Partitions {
           new Stop(
               position.offset,
               e.getReason(),
-              cluster.environment().monotonicMillis() + RETRY_INTERVAL_MILLIS,
+              environment.monotonicMillis() + RETRY_INTERVAL_MILLIS,
               ofState));
       position.recordStop(e);
     }

@@ -1,10 +1,13 @@
 package io.snaproll.ingest.load;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.BucketOwners;
 import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.Peers;
+import io.snaproll.cluster.Transport;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.CursorUpdate;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Outcome;
 import io.snaproll.merge.DistinctKeys;
@@ -56,11 +59,17 @@ public final class LoadService {
   private final Executor executor;
   private final VersionLookups lookups;
 
-  public LoadService(Cluster cluster) {
-    environment = cluster.environment();
-    log = cluster.log();
+  public LoadService(
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Transport transport,
+      Peers peers,
+      BucketOwners bucketOwners) {
+    this.environment = environment;
+    this.log = log;
     executor = environment.createExecutor("load", 1);
-    lookups = new VersionLookups(cluster, executor);
+    lookups = new VersionLookups(environment, lake, log, transport, peers, bucketOwners, executor);
   }
 
   /**

@@ -1,9 +1,10 @@
 package io.snaproll.lake.iceberg;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.PackIndex;
+import io.snaproll.runtime.Environment;
 import io.snaproll.schema.Table;
 import java.io.IOException;
 import java.util.HashMap;
@@ -21,26 +22,29 @@ public final class IcebergPublisher {
   /** With less, files would be deleted under most readers. */
   private static final long MIN_GRACE_MILLIS = 60_000;
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
   private final Map<Integer, VersionExpiry> expiriesByTableId = new HashMap<>();
   private Publication published = new Publication(0, List.of(), List.of());
   private long publishedRewriteId;
   private long nextVersionMillis = Long.MIN_VALUE;
 
-  public IcebergPublisher(Cluster cluster) {
-    this.cluster = cluster;
+  public IcebergPublisher(Environment environment, Lake lake, LogFollower log) {
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
   }
 
   /** Blocks on the store. */
   public void publishIfDue() throws IOException {
-    Lake lake = cluster.lake();
     long graceMillis = lake.config().replacedFileGraceMillis();
     if (graceMillis < MIN_GRACE_MILLIS) {
       return;
     }
-    long nowMillis = cluster.environment().monotonicMillis();
-    long rewriteId = cluster.state().getErasures().rewriteSnapshotId();
-    Publication publication = Publication.selectPacked(cluster.state());
+    long nowMillis = environment.monotonicMillis();
+    long rewriteId = log.getState().getErasures().rewriteSnapshotId();
+    Publication publication = Publication.selectPacked(log.getState());
     boolean isDue =
         rewriteId != publishedRewriteId
             || !publication.tags().equals(published.tags())
@@ -55,7 +59,7 @@ public final class IcebergPublisher {
           writer.deleteVersions(
               expiriesByTableId
                   .computeIfAbsent(table.id(), _ -> new VersionExpiry(graceMillis))
-                  .recordVersion(version, cluster.environment().monotonicMillis()));
+                  .recordVersion(version, environment.monotonicMillis()));
         } catch (RuntimeException e) {
           // Unchecked, it would stop every leader in turn.
           throw new IOException("cannot describe table " + table.name() + " in Iceberg: " + e, e);

@@ -1,13 +1,16 @@
 package io.snaproll.lake.maintenance;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.Proposer;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.DataReferences;
 import io.snaproll.lake.Erasures;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.OrphanBoundary;
 import io.snaproll.lake.SnapshotKeys;
+import io.snaproll.runtime.Environment;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
@@ -25,17 +28,28 @@ final class BoundaryRaiser implements Job {
   /** Without new files, the boundary rises only to free the proposal ids of this many entries. */
   private static final long IDLE_ENTRY_COUNT = 50;
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Proposer proposer;
   private final long minAgeMillis;
   private final LongSupplier limitSupplier;
   private long seenRaiseSnapshotId = -1;
   private long seenMillis;
 
   /** The boundary does not pass {@code limitSupplier}'s snapshot id, so a slow pack can commit. */
-  BoundaryRaiser(Cluster cluster, LongSupplier limitSupplier) {
-    this.cluster = cluster;
+  BoundaryRaiser(
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Proposer proposer,
+      LongSupplier limitSupplier) {
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
+    this.proposer = proposer;
     this.limitSupplier = limitSupplier;
-    minAgeMillis = Math.min(cluster.lake().config().replacedFileGraceMillis(), MAX_MIN_AGE_MILLIS);
+    minAgeMillis = Math.min(lake.config().replacedFileGraceMillis(), MAX_MIN_AGE_MILLIS);
   }
 
   /** Returns the least time between an erasure's last rewrite and the raise that passes it. */
@@ -45,9 +59,9 @@ final class BoundaryRaiser implements Job {
 
   @Override
   public CompletableFuture<?> run() {
-    LakeState state = cluster.state();
+    LakeState state = log.getState();
     OrphanBoundary boundary = state.getOrphanBoundary();
-    long nowMillis = cluster.environment().monotonicMillis();
+    long nowMillis = environment.monotonicMillis();
     if (seenRaiseSnapshotId != boundary.raiseSnapshotId()) {
       seenRaiseSnapshotId = boundary.raiseSnapshotId();
       seenMillis = nowMillis;
@@ -56,13 +70,13 @@ final class BoundaryRaiser implements Job {
     long ageMillis =
         Math.max(logAgeMillis - state.getWriteAllowanceMillis(), nowMillis - seenMillis);
     boolean delaysErasure = state.getErasures().phase() == Erasures.Phase.REPLACED_FILES;
-    if (ageMillis < (delaysErasure ? getErasureAgeMillis(cluster.lake().config()) : minAgeMillis)
+    if (ageMillis < (delaysErasure ? getErasureAgeMillis(lake.config()) : minAgeMillis)
         || boundary.raiseSnapshotId() > limitSupplier.getAsLong()
         || !isUseful(state)) {
       return Job.done();
     }
     return Job.propose(
-        cluster,
+        proposer,
         state.getLatest().id(),
         new Command.RaiseOrphanBoundary(boundary.raiseSnapshotId()));
   }

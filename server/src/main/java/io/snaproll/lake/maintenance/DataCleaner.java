@@ -2,13 +2,15 @@ package io.snaproll.lake.maintenance;
 
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
 import io.snaproll.lake.DataReferences;
 import io.snaproll.lake.Erasures;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.PackIndex;
 import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.lake.datafile.DataKeys;
+import io.snaproll.runtime.Environment;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 import java.util.HashSet;
@@ -28,32 +30,36 @@ final class DataCleaner implements Job {
 
   private record ErasureEpoch(long completeSnapshotId, List<Member> members) {}
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
   private final StorePool deletePool;
   private @Nullable DataReferences cleanedReferences;
   private long nextRunMillis = Long.MIN_VALUE;
   private @Nullable ErasureEpoch epoch;
   private long epochStartMillis;
 
-  DataCleaner(Cluster cluster, StorePool deletePool) {
-    this.cluster = cluster;
+  DataCleaner(Environment environment, Lake lake, LogFollower log, StorePool deletePool) {
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
     this.deletePool = deletePool;
   }
 
   @Override
   public CompletableFuture<?> run() throws IOException {
-    long nowMillis = cluster.environment().monotonicMillis();
+    long nowMillis = environment.monotonicMillis();
     updateEpoch(nowMillis);
     if (nowMillis < nextRunMillis) {
       return Job.done();
     }
-    DataReferences references = cluster.state().getDataReferences();
+    DataReferences references = log.getState().getDataReferences();
     if (epoch == null && references.equals(cleanedReferences)) {
       return Job.done();
     }
     long delayMillis =
         Math.min(
-            cluster.lake().config().replacedFileGraceMillis() / MAX_RUNS_PER_GRACE_PERIOD,
+            lake.config().replacedFileGraceMillis() / MAX_RUNS_PER_GRACE_PERIOD,
             epoch == null ? Long.MAX_VALUE : nowMillis - epochStartMillis);
     return deleteGarbage(references)
         .thenRun(
@@ -64,7 +70,7 @@ final class DataCleaner implements Job {
   }
 
   CompletableFuture<?> deleteGarbage(DataReferences references) throws IOException {
-    return deletePool.forEach(listGarbage(references), cluster.lake().store()::delete);
+    return deletePool.forEach(listGarbage(references), lake.store()::delete);
   }
 
   /**
@@ -72,9 +78,9 @@ final class DataCleaner implements Job {
    * erasure is complete. So the delay between runs starts again at zero, and then doubles.
    */
   private void updateEpoch(long nowMillis) {
-    Erasures erasures = cluster.state().getErasures();
+    Erasures erasures = log.getState().getErasures();
     ErasureEpoch current =
-        new ErasureEpoch(erasures.updateSnapshotId(), cluster.state().getMembership().members());
+        new ErasureEpoch(erasures.updateSnapshotId(), log.getState().getMembership().members());
     if (erasures.count() > 0
         && erasures.phase() == Erasures.Phase.COMPLETE
         && !current.equals(epoch)) {
@@ -85,7 +91,7 @@ final class DataCleaner implements Job {
   }
 
   private List<String> listGarbage(DataReferences references) throws IOException {
-    ObjectStore store = cluster.lake().store();
+    ObjectStore store = lake.store();
     Set<String> referencedKeys = new HashSet<>(references.smallFileKeys());
     PackIndex.listRecursively(store, references.packs(), Long.MAX_VALUE)
         .forEach(pack -> referencedKeys.addAll(pack.listKeys()));

@@ -1,15 +1,18 @@
 package io.snaproll.lake.maintenance;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.Proposer;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.CursorUpdate;
 import io.snaproll.lake.DataReferences;
 import io.snaproll.lake.Erasure;
 import io.snaproll.lake.Erasures;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.datafile.PackEraser;
+import io.snaproll.runtime.Environment;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import java.io.IOException;
@@ -42,7 +45,10 @@ public final class Eraser implements Job {
     Command createCommand() throws IOException;
   }
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Proposer proposer;
   private final CursorSearch cursorSearch;
   private final BucketCounter bucketCounter;
   private final RollupSearch rollupSearch;
@@ -50,14 +56,20 @@ public final class Eraser implements Job {
   private volatile long activeBaseSnapshotId = Long.MAX_VALUE;
 
   Eraser(
-      Cluster cluster,
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Proposer proposer,
       BucketCounter bucketCounter,
       RollupSearch rollupSearch,
       CursorSearch cursorSearch,
       StorePool deletePool) {
     this.cursorSearch = cursorSearch;
     this.rollupSearch = rollupSearch;
-    this.cluster = cluster;
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
+    this.proposer = proposer;
     this.bucketCounter = bucketCounter;
     this.deletePool = deletePool;
   }
@@ -69,7 +81,7 @@ public final class Eraser implements Job {
 
   @Override
   public CompletableFuture<?> run() throws IOException {
-    LakeState state = cluster.state();
+    LakeState state = log.getState();
     long baseId = state.getLatest().id();
     Erasures erasures = state.getErasures();
     return switch (erasures.phase()) {
@@ -83,7 +95,7 @@ public final class Eraser implements Job {
 
   /** A waiting row that is written before the cutoff is erased like any other event. */
   private Command createKeyIndexCommand(Erasures erasures) throws IOException {
-    Schema schema = cluster.lake().schema();
+    Schema schema = lake.schema();
     Erasure erasure = erasures.last();
     List<CursorUpdate> updates =
         cursorSearch.listUpdates(erasure, schema.tables().get(erasure.tableId()));
@@ -100,8 +112,7 @@ public final class Eraser implements Job {
     if (pack == null) {
       return Job.done();
     }
-    PackEraser eraser =
-        new PackEraser(cluster.lake(), erasures, baseId, cluster.environment()::nextRandomLong);
+    PackEraser eraser = new PackEraser(lake, erasures, baseId, environment::nextRandomLong);
     return proposeSlowCommand(baseId, () -> eraser.rewriteNextPack(pack));
   }
 
@@ -110,7 +121,7 @@ public final class Eraser implements Job {
     activeBaseSnapshotId = baseId;
     CompletableFuture<?> outcome;
     try {
-      outcome = Job.propose(cluster, baseId, factory.createCommand());
+      outcome = Job.propose(proposer, baseId, factory.createCommand());
     } catch (IOException e) {
       outcome = CompletableFuture.failedFuture(e);
     }
@@ -119,24 +130,24 @@ public final class Eraser implements Job {
 
   private CompletableFuture<?> deleteReplacedFiles(DataReferences references, Erasures erasures)
       throws IOException {
-    if (new CommitLog(cluster.lake()).hasObjectBefore(erasures.rewriteSnapshotId())
+    if (new CommitLog(lake).hasObjectBefore(erasures.rewriteSnapshotId())
         || rollupSearch.hasErasedValues()) {
       // Without new snapshots, no manifest or checkpoint would replace them.
-      return Job.propose(cluster, cluster.state().getLatest().id(), new Command.Barrier());
+      return Job.propose(proposer, log.getState().getLatest().id(), new Command.Barrier());
     }
     if (references.orphanBoundary() <= erasures.rewriteSnapshotId()
         || references.replacedFiles().stream().anyMatch(erasures::awaitsDeletion)) {
       return Job.done();
     }
-    long minAgeMillis = BoundaryRaiser.getErasureAgeMillis(cluster.lake().config());
-    cluster.lake().store().discardStalledPuts(Duration.ofMillis(minAgeMillis));
-    return new DataCleaner(cluster, deletePool)
+    long minAgeMillis = BoundaryRaiser.getErasureAgeMillis(lake.config());
+    lake.store().discardStalledPuts(Duration.ofMillis(minAgeMillis));
+    return new DataCleaner(environment, lake, log, deletePool)
         .deleteGarbage(references)
         .thenCompose(
             _ ->
                 Job.propose(
-                    cluster,
-                    cluster.state().getLatest().id(),
+                    proposer,
+                    log.getState().getLatest().id(),
                     new Command.CompleteErasure(erasures.count())));
   }
 }

@@ -1,6 +1,6 @@
 package io.snaproll.lake.maintenance;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.Proposer;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Outcome;
 import java.io.IOException;
@@ -17,9 +17,10 @@ interface Job {
   }
 
   /** Returns the outcome, which completes on the log executor. */
-  static CompletableFuture<Outcome> propose(Cluster cluster, long baseSnapshotId, Command command) {
+  static CompletableFuture<Outcome> propose(
+      Proposer proposer, long baseSnapshotId, Command command) {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-    cluster.proposer().propose(baseSnapshotId, command, outcome::complete);
+    proposer.propose(baseSnapshotId, command, outcome::complete);
     return outcome;
   }
 }

@@ -3,7 +3,11 @@ package io.snaproll.lake.maintenance;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.OwnMembership;
 import io.snaproll.cluster.Peers;
+import io.snaproll.cluster.Proposer;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
@@ -38,7 +42,12 @@ public final class Maintenance {
   /** Keeps the log entries of packs and merges from filling the next pack. */
   private static final double MIN_PACK_SCALE = 0.005;
 
-  private final Cluster cluster;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Proposer proposer;
+  private final Peers peers;
+  private final Member self;
+  private final OwnMembership ownMembership;
   private final Environment environment;
   private final long intervalMillis;
   private final List<GarbageSource> garbageSources;
@@ -60,40 +69,60 @@ public final class Maintenance {
     this.cursorSearch = cursorSearch;
     this.rollupSearch = rollupSearch;
     this.bucketCounter = bucketCounter;
-    this.cluster = cluster;
+    lake = cluster.lake();
+    log = cluster.log();
+    proposer = cluster.proposer();
+    peers = cluster.peers();
+    self = cluster.self();
+    ownMembership = cluster.ownMembership();
     this.intervalMillis = intervalMillis;
     this.garbageSources = List.copyOf(garbageSources);
     environment = cluster.environment();
   }
 
   public void start() {
-    ObjectStore store = cluster.lake().store();
+    ObjectStore store = lake.store();
     StorePool deletePool = new StorePool(environment, "maintenance-delete");
     double scale = Math.min(1, (double) intervalMillis / DEFAULT_INTERVAL_MILLIS);
 
     Executor packExecutor = createExecutor("pack");
     Packer packer =
         new Packer(
-            cluster,
+            environment,
+            lake,
+            log,
+            proposer,
             packExecutor,
             Math.max(scale * scale, MIN_PACK_SCALE),
             intervalMillis * MAX_UNPACKED_INTERVAL_COUNT);
     long packCheckMillis = Math.ceilDiv(intervalMillis, PACK_CHECKS_PER_INTERVAL);
     repeat("pack", packExecutor, packCheckMillis, restrictToMaintainer(packer));
-    PackMerger merger = new PackMerger(cluster, scale);
+    PackMerger merger = new PackMerger(environment, lake, log, proposer, peers, self, scale);
     repeat("pack-merge", packCheckMillis, merger);
 
-    Eraser eraser = new Eraser(cluster, bucketCounter, rollupSearch, cursorSearch, deletePool);
+    Eraser eraser =
+        new Eraser(
+            environment,
+            lake,
+            log,
+            proposer,
+            bucketCounter,
+            rollupSearch,
+            cursorSearch,
+            deletePool);
     repeat("erase", packCheckMillis, eraser);
-    repeat("log", intervalMillis, new LogTrimmer(cluster, deletePool, scale));
+    repeat("log", intervalMillis, new LogTrimmer(lake, log, deletePool, scale));
     LongSupplier activeBase =
         () ->
             Longs.min(
                 packer.getActiveBaseSnapshotId(),
                 merger.getActiveBaseSnapshotId(),
                 eraser.getActiveBaseSnapshotId());
-    repeat("boundary", intervalMillis, new BoundaryRaiser(cluster, activeBase));
-    repeat("data", intervalMillis, new DataCleaner(cluster, deletePool));
+    repeat(
+        "boundary",
+        intervalMillis,
+        new BoundaryRaiser(environment, lake, log, proposer, activeBase));
+    repeat("data", intervalMillis, new DataCleaner(environment, lake, log, deletePool));
     for (GarbageSource source : garbageSources) {
       Job job =
           () ->
@@ -121,7 +150,7 @@ public final class Maintenance {
         jobName,
         executor,
         intervalMillis,
-        () -> cluster.isLeader() ? toJob(task).run() : Job.done());
+        () -> ownMembership.isLeader() ? toJob(task).run() : Job.done());
   }
 
   private static Job toJob(StoreTask task) {
@@ -145,26 +174,24 @@ public final class Maintenance {
 
   /** Prefers the first healthy follower that merges, since it has the small files in its cache. */
   private boolean isMaintainer() {
-    LakeState state = cluster.state();
+    LakeState state = log.getState();
     Membership membership = state.getMembership();
     return membership.listMembers(Member.Role.MERGE).stream()
         .filter(member -> !member.equals(state.getLeader()) && !membership.isDrained(member))
-        .filter(cluster.peers()::canLead)
+        .filter(peers::canLead)
         .min(Comparator.comparing(this::isRestoring))
-        .map(cluster.self()::equals)
-        .orElseGet(cluster::isLeader);
+        .map(self::equals)
+        .orElseGet(ownMembership::isLeader);
   }
 
   private boolean isRestoring(Member member) {
-    Peers.MergeProgress progress = cluster.peers().getMergeProgress(member);
-    return !cluster.state().getMembership().getBucketIds(member.nodeId()).stream()
+    Peers.MergeProgress progress = peers.getMergeProgress(member);
+    return !log.getState().getMembership().getBucketIds(member.nodeId()).stream()
         .allMatch(
             id ->
-                cluster
-                    .log()
-                    .wasNewestWithin(
-                        progress.findMinRestoredSnapshotId(cluster.lake().getBucketLayout(), id),
-                        MAX_RESTORED_LAG_MILLIS));
+                log.wasNewestWithin(
+                    progress.findMinRestoredSnapshotId(lake.getBucketLayout(), id),
+                    MAX_RESTORED_LAG_MILLIS));
   }
 
   private void repeat(String jobName, Executor executor, long delayMillis, Job job) {

@@ -1,10 +1,14 @@
 package io.snaproll.lake.maintenance;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.Peers;
+import io.snaproll.cluster.Proposer;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.datafile.MergedPackWriter;
+import io.snaproll.runtime.Environment;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -27,26 +31,42 @@ final class PackMerger implements Job {
   /** On a nearly full disk each attempt takes the space that commits need, so retries are rare. */
   private static final int RETRY_DELAY_FACTOR = 30;
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Proposer proposer;
+  private final Peers peers;
+  private final Member self;
   private final int sourceCount;
   private long nextAttemptMillis = Long.MIN_VALUE;
 
-  PackMerger(Cluster cluster, double scale) {
-    this.cluster = cluster;
+  PackMerger(
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Proposer proposer,
+      Peers peers,
+      Member self,
+      double scale) {
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
+    this.proposer = proposer;
+    this.peers = peers;
+    this.self = self;
     sourceCount = Math.max(2, (int) Math.ceil(SOURCE_COUNT * scale));
   }
 
   /** Returns the base snapshot of the oldest merge on any node, or {@code Long.MAX_VALUE}. */
   long getActiveBaseSnapshotId() {
-    return cluster.peers().getPackMergeBaseId(findOldestMerger());
+    return peers.getPackMergeBaseId(findOldestMerger());
   }
 
   /** Returns any process if none merges. */
   private Member findOldestMerger() {
-    return Stream.concat(
-            Stream.of(cluster.self()), cluster.state().getMembership().members().stream())
+    return Stream.concat(Stream.of(self), log.getState().getMembership().members().stream())
         .min(
-            Comparator.comparingLong(cluster.peers()::getPackMergeBaseId)
+            Comparator.comparingLong(peers::getPackMergeBaseId)
                 .thenComparingLong(Member::incarnation))
         .orElseThrow();
   }
@@ -55,14 +75,14 @@ final class PackMerger implements Job {
   public CompletableFuture<?> run() {
     // The base comes first, so that the state refuses a merge of packs that an erasure has
     // rewritten.
-    long baseSnapshotId = cluster.state().getLatest().id();
-    List<Pack> sources = selectSources(cluster.state().listPacks());
+    long baseSnapshotId = log.getState().getLatest().id();
+    List<Pack> sources = selectSources(log.getState().listPacks());
     return sources.isEmpty()
             || getActiveBaseSnapshotId() < Long.MAX_VALUE
-            || cluster.environment().monotonicMillis() < nextAttemptMillis
+            || environment.monotonicMillis() < nextAttemptMillis
         ? Job.done()
         : mergePacks(sources, baseSnapshotId)
-            .whenComplete((_, _) -> cluster.peers().setPackMergeBaseId(Long.MAX_VALUE));
+            .whenComplete((_, _) -> peers.setPackMergeBaseId(Long.MAX_VALUE));
   }
 
   /** Levels never rise along the list, so the first match starts at the oldest of its level. */
@@ -76,19 +96,19 @@ final class PackMerger implements Job {
   }
 
   private CompletableFuture<?> mergePacks(List<Pack> sources, long baseSnapshotId) {
-    cluster.peers().setPackMergeBaseId(baseSnapshotId);
-    long startMillis = cluster.environment().monotonicMillis();
+    peers.setPackMergeBaseId(baseSnapshotId);
+    long startMillis = environment.monotonicMillis();
     try {
       Pack merged =
           MergedPackWriter.write(
-              cluster.lake(),
+              lake,
               sources,
               baseSnapshotId,
-              cluster.environment().nextRandomLong(),
-              () -> !findOldestMerger().equals(cluster.self()));
-      return Job.propose(cluster, baseSnapshotId, new Command.MergePacks(merged));
+              environment.nextRandomLong(),
+              () -> !findOldestMerger().equals(self));
+      return Job.propose(proposer, baseSnapshotId, new Command.MergePacks(merged));
     } catch (IOException e) {
-      long nowMillis = cluster.environment().monotonicMillis();
+      long nowMillis = environment.monotonicMillis();
       nextAttemptMillis = nowMillis + RETRY_DELAY_FACTOR * (nowMillis - startMillis);
       return CompletableFuture.failedFuture(e);
     }

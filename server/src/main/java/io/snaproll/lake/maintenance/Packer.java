@@ -1,7 +1,9 @@
 package io.snaproll.lake.maintenance;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.Proposer;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Outcome;
 import io.snaproll.lake.Pack;
@@ -9,6 +11,7 @@ import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.Snapshot.CommittedFile;
 import io.snaproll.lake.datafile.PackWriter;
 import io.snaproll.lake.datafile.SmallFiles;
+import io.snaproll.runtime.Environment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +41,10 @@ final class Packer implements Job {
   /** A burst postpones packing by at most this fraction of the maximum age. */
   private static final double MAX_POSTPONED_FRACTION = 0.2;
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Proposer proposer;
   private final Executor executor;
   private final StorePool readPool;
   private final double minFullness;
@@ -53,13 +59,23 @@ final class Packer implements Job {
    * Packs once any of the targets, multiplied by {@code minFullness}, is reached, or an event has
    * waited for {@code maxAgeMillis}.
    */
-  Packer(Cluster cluster, Executor executor, double minFullness, long maxAgeMillis) {
+  Packer(
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Proposer proposer,
+      Executor executor,
+      double minFullness,
+      long maxAgeMillis) {
     this.maxAgeMillis = maxAgeMillis;
-    this.cluster = cluster;
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
+    this.proposer = proposer;
     this.executor = executor;
     this.minFullness = minFullness;
-    targetBytes = Math.min(MAX_TARGET_BYTES, cluster.environment().heapBytes() / 32);
-    readPool = new StorePool(cluster.environment(), "maintenance-read");
+    targetBytes = Math.min(MAX_TARGET_BYTES, environment.heapBytes() / 32);
+    readPool = new StorePool(environment, "maintenance-read");
   }
 
   /** Returns the base snapshot of the pack that is being written, or {@code Long.MAX_VALUE}. */
@@ -70,8 +86,8 @@ final class Packer implements Job {
   @Override
   public CompletableFuture<?> run() {
     // The newest snapshots stay unpacked: merge is reading them, and small files are cheaper.
-    List<Snapshot> snapshots = selectSnapshots(cluster.state(), previousLatestId);
-    previousLatestId = cluster.state().getLatest().id();
+    List<Snapshot> snapshots = selectSnapshots(log.getState(), previousLatestId);
+    previousLatestId = log.getState().getLatest().id();
     boolean isBurst = measureRowsPerSecond() > BURST_ROWS_PER_SECOND;
     if (snapshots.isEmpty()
         || (isBurst && getAgeMillis(snapshots.getLast()) < maxAgeMillis * MAX_POSTPONED_FRACTION)) {
@@ -81,7 +97,7 @@ final class Packer implements Job {
     return readPool
         .forEach(
             listPrefetchedFiles(snapshots),
-            file -> fetchedFiles.put(file, SmallFiles.fetch(cluster.lake(), file)))
+            file -> fetchedFiles.put(file, SmallFiles.fetch(lake, file)))
         .thenComposeAsync(_ -> writePack(snapshots, fetchedFiles), executor)
         .whenComplete((_, _) -> activeBaseSnapshotId = Long.MAX_VALUE);
   }
@@ -103,8 +119,8 @@ final class Packer implements Job {
 
   /** Returns the rate of commits since the previous call. */
   private long measureRowsPerSecond() {
-    long rowCount = cluster.state().getLatest().totalRowCount();
-    long nowMillis = cluster.environment().monotonicMillis();
+    long rowCount = log.getState().getLatest().totalRowCount();
+    long nowMillis = environment.monotonicMillis();
     long rowsPerSecond =
         (rowCount - previousRowCount) * 1_000 / Math.max(1, nowMillis - previousRunMillis);
     previousRowCount = rowCount;
@@ -150,26 +166,25 @@ final class Packer implements Job {
   }
 
   private long getAgeMillis(Snapshot snapshot) {
-    return cluster.log().toLogTimeMillis(cluster.environment().monotonicMillis())
-        - snapshot.logTimeMillis();
+    return log.toLogTimeMillis(environment.monotonicMillis()) - snapshot.logTimeMillis();
   }
 
   private CompletableFuture<Outcome> writePack(
       List<Snapshot> snapshots, Map<CommittedFile, SmallFiles.FetchedFile> fetchedFiles) {
     try {
-      long baseSnapshotId = cluster.state().getLatest().id();
+      long baseSnapshotId = log.getState().getLatest().id();
       activeBaseSnapshotId = baseSnapshotId;
       Pack pack =
           PackWriter.write(
-              cluster.lake(),
+              lake,
               snapshots,
               file -> {
                 SmallFiles.FetchedFile fetched = fetchedFiles.remove(file);
-                return fetched != null ? fetched : SmallFiles.fetch(cluster.lake(), file);
+                return fetched != null ? fetched : SmallFiles.fetch(lake, file);
               },
               baseSnapshotId,
-              cluster.environment().nextRandomLong());
-      return Job.propose(cluster, baseSnapshotId, new Command.AddPack(pack));
+              environment.nextRandomLong());
+      return Job.propose(proposer, baseSnapshotId, new Command.AddPack(pack));
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -169,7 +169,13 @@ public final class NodeProcess {
         SourceService sources = SourceConnectors.createService(node, options.connections());
         sources.start();
         node.getMaintenance()
-            .startTask("iceberg", new IcebergPublisher(node.getCluster())::publishIfDue);
+            .startTask(
+                "iceberg",
+                new IcebergPublisher(
+                        node.getCluster().environment(),
+                        node.getCluster().lake(),
+                        node.getCluster().log())
+                    ::publishIfDue);
         LOG.atInfo()
             .addKeyValue("url", self.formatUrl())
             .addKeyValue("roles", self.roles())
@@ -223,7 +229,7 @@ public final class NodeProcess {
       LOG.atWarn()
           .addKeyValue("error", e.toString())
           .log("Serving only reads until the lake accepts writes");
-      cluster.markLakeUnwritable();
+      cluster.ownMembership().markLakeUnwritable();
     }
   }
 
@@ -234,7 +240,10 @@ public final class NodeProcess {
     }
     KafkaIngest kafka =
         new KafkaIngest(
-            node.getCluster(),
+            node.getCluster().environment(),
+            node.getCluster().lake(),
+            node.getCluster().log(),
+            node.getCluster().self(),
             settings,
             (batches, updates) -> IngestPath.submitFromKafka(node, batches, updates),
             node.getKafkaConsumers(),

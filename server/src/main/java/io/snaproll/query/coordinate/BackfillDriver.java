@@ -2,11 +2,16 @@ package io.snaproll.query.coordinate;
 
 import static java.util.Objects.requireNonNull;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.OwnMembership;
+import io.snaproll.cluster.Peers;
+import io.snaproll.cluster.Proposer;
 import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.rollup.replica.DiskReserve;
+import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.Trigger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -57,7 +62,13 @@ public final class BackfillDriver {
   private record CommittedStep(
       Build build, Command.TakeBackfillStep command, long snapshotId, long commitMillis) {}
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Proposer proposer;
+  private final Peers peers;
+  private final OwnMembership ownMembership;
+  private final ShardLocator locator;
   private final Executor executor;
   private final Trigger trigger;
   private final Map<Integer, Build> buildsBySchemaVersion = new HashMap<>();
@@ -67,14 +78,27 @@ public final class BackfillDriver {
   private boolean proposing;
   private boolean ticking;
 
-  public BackfillDriver(Cluster cluster) {
-    this.cluster = cluster;
-    executor = cluster.environment().createExecutor("backfill", 1);
+  public BackfillDriver(
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Proposer proposer,
+      Peers peers,
+      OwnMembership ownMembership,
+      ShardLocator locator) {
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
+    this.proposer = proposer;
+    this.peers = peers;
+    this.ownMembership = ownMembership;
+    this.locator = locator;
+    executor = environment.createExecutor("backfill", 1);
     trigger = new Trigger(executor, this::startTicking);
   }
 
   public void start() {
-    cluster.log().addListener(this::handleLogEntry);
+    log.addListener(this::handleLogEntry);
     handleLogEntry();
   }
 
@@ -104,14 +128,14 @@ public final class BackfillDriver {
           backfill.schemaVersion(), _ -> new Build(backfill.stepCount(), getNowMillis()));
     }
     measureVisibleSteps();
-    if (cluster.isLeader() && !proposing) {
+    if (ownMembership.isLeader() && !proposing) {
       advance(backfills);
     }
-    cluster.environment().schedule(TICK_MILLIS, executor, this::tick);
+    environment.schedule(TICK_MILLIS, executor, this::tick);
   }
 
   private void measureVisibleSteps() {
-    long visibleId = invisibleSteps.isEmpty() ? 0 : ServeService.getVisibleSnapshotId(cluster);
+    long visibleId = invisibleSteps.isEmpty() ? 0 : locator.getVisibleSnapshotId();
     while (!invisibleSteps.isEmpty() && invisibleSteps.getFirst().snapshotId() <= visibleId) {
       CommittedStep step = invisibleSteps.removeFirst();
       step.build()
@@ -129,7 +153,7 @@ public final class BackfillDriver {
     String shortage =
         unfinished.isEmpty()
             ? null
-            : DiskReserve.findShortage(cluster.state().getMembership(), cluster.peers());
+            : DiskReserve.findShortage(log.getState().getMembership(), peers);
     if (shortage != null) {
       // A view that does not fit fails, so that events can be accepted again.
       propose(new Command.ReportBackfill(unfinished.getLast().viewId(), 0, shortage), () -> {});
@@ -162,7 +186,7 @@ public final class BackfillDriver {
 
   /** The log shows whether the step was taken, whatever the proposal's outcome. */
   private void recordStep(Build build, Command.TakeBackfillStep command, int viewId) {
-    Backfill backfill = cluster.lake().catalog().getVersions().history().backfills().get(viewId);
+    Backfill backfill = lake.catalog().getVersions().history().backfills().get(viewId);
     Backfill.Progress progress = backfill == null ? null : backfill.progress();
     if (progress != null && progress.position() == command.endPosition()) {
       build.lastStepSnapshotId = progress.lastSnapshotId();
@@ -178,15 +202,15 @@ public final class BackfillDriver {
   private boolean mustAwaitReplicas() {
     return recentStepSnapshotIds.size() == MAX_REPLICA_LAG_STEP_COUNT
         && getNowMillis() - lastProposalMillis < MAX_REPLICA_DELAY_MILLIS
-        && cluster.state().getMembership().members().stream()
+        && log.getState().getMembership().members().stream()
             .flatMapToLong(this::streamReplicaSnapshotIds)
             .anyMatch(id -> id >= 0 && id < recentStepSnapshotIds.getFirst());
   }
 
   private LongStream streamReplicaSnapshotIds(Member member) {
-    var merge = cluster.peers().getMergeProgress(member);
+    var merge = peers.getMergeProgress(member);
     return LongStream.concat(
-        LongStream.of(cluster.peers().getServeProgress(member).snapshotId()),
+        LongStream.of(peers.getServeProgress(member).snapshotId()),
         LongStream.concat(
             LongStream.of(merge.snapshotIds()), LongStream.of(merge.operatorSnapshotIds())));
   }
@@ -194,16 +218,14 @@ public final class BackfillDriver {
   private void propose(Command command, Runnable onOutcome) {
     proposing = true;
     lastProposalMillis = getNowMillis();
-    cluster
-        .proposer()
-        .propose(
-            command,
-            _ ->
-                executor.execute(
-                    () -> {
-                      proposing = false;
-                      onOutcome.run();
-                    }));
+    proposer.propose(
+        command,
+        _ ->
+            executor.execute(
+                () -> {
+                  proposing = false;
+                  onOutcome.run();
+                }));
   }
 
   private Build getBuild(Backfill backfill) {
@@ -211,10 +233,10 @@ public final class BackfillDriver {
   }
 
   private long getNowMillis() {
-    return cluster.environment().monotonicMillis();
+    return environment.monotonicMillis();
   }
 
   private List<Backfill> listActiveBackfills() {
-    return cluster.lake().catalog().getVersions().listActiveBackfills();
+    return lake.catalog().getVersions().listActiveBackfills();
   }
 }

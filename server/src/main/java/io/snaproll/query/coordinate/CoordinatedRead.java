@@ -3,16 +3,21 @@ package io.snaproll.query.coordinate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.NodeHealth;
+import io.snaproll.cluster.Peers;
 import io.snaproll.cluster.Peers.ServeProgress;
+import io.snaproll.cluster.RelayLinks;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.query.coordinate.SnapshotSelector.Selection;
 import io.snaproll.query.format.QueryResult;
 import io.snaproll.query.plan.Query;
 import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.rollup.SliceIndex;
+import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.runtime.WorkLimits;
 import java.util.ArrayList;
@@ -53,7 +58,15 @@ final class CoordinatedRead {
 
   /** What all reads of a node share. */
   record Context(
-      Cluster cluster,
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Peers peers,
+      Member self,
+      NodeHealth health,
+      RelayLinks relayLinks,
+      SnapshotSelector selector,
+      ShardLocator locator,
       LocalReader localReader,
       RemoteReads remoteReads,
       ScanPool scanPool,
@@ -71,7 +84,13 @@ final class CoordinatedRead {
   }
 
   private final Context context;
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Peers peers;
+  private final Member self;
+  private final NodeHealth health;
+  private final RelayLinks relayLinks;
 
   private final List<Query> queries;
   private final ReadOptions options;
@@ -112,10 +131,16 @@ final class CoordinatedRead {
     this.executor = executor;
     this.rotation = rotation;
     this.snapshotListener = snapshotListener;
-    cluster = context.cluster();
-    startMillis = cluster.environment().monotonicMillis();
+    environment = context.environment();
+    lake = context.lake();
+    log = context.log();
+    peers = context.peers();
+    self = context.self();
+    health = context.health();
+    relayLinks = context.relayLinks();
+    startMillis = environment.monotonicMillis();
     for (Query query : queries) {
-      BitSet shardIds = query.shardIds(cluster.lake().config().shardCount());
+      BitSet shardIds = query.shardIds(lake.config().shardCount());
       shardSources.add(new QueryPart(shardSources.size(), query, shardIds, SliceIndex.EMPTY, true));
     }
   }
@@ -151,7 +176,7 @@ final class CoordinatedRead {
     if (isFinished()) {
       return;
     }
-    long elapsedMillis = cluster.environment().monotonicMillis() - startMillis;
+    long elapsedMillis = environment.monotonicMillis() - startMillis;
     if (elapsedMillis >= REFUSAL_TIMEOUT_MILLIS) {
       if (!isExecuting()) {
         fail(lastRefusal);
@@ -162,7 +187,7 @@ final class CoordinatedRead {
       fail(
           RequestException.unavailable(
               "node %s is partitioned or behind, and lacks min_snapshot=%d; retry on another node"
-                  .formatted(cluster.self().nodeId(), options.minSnapshot())));
+                  .formatted(self.nodeId(), options.minSnapshot())));
     } else {
       attempts.forEach(attempt -> avoidSlowMembers(attempt, elapsedMillis));
       tryStartAttempt();
@@ -175,7 +200,7 @@ final class CoordinatedRead {
   private void scheduleStep(long elapsedMillis) {
     if (attempts.isEmpty()) {
       long delayMillis = Math.clamp(elapsedMillis / 2, 1, MAX_RETRY_DELAY_MILLIS);
-      cluster.environment().schedule(delayMillis, executor, this::step);
+      environment.schedule(delayMillis, executor, this::step);
       return;
     }
     boolean isScanning = mayRunLong() && !awaitsLocalSnapshot(attempts.getLast());
@@ -197,7 +222,7 @@ final class CoordinatedRead {
 
   private void avoidSlowMembers(Attempt attempt, long elapsedMillis) {
     for (Member member : attempt.listPendingMembers()) {
-      if (!member.equals(cluster.self()) || shouldHedgeLocalPart(attempt, elapsedMillis)) {
+      if (!member.equals(self) || shouldHedgeLocalPart(attempt, elapsedMillis)) {
         avoidedMembers.add(member);
       }
     }
@@ -205,27 +230,24 @@ final class CoordinatedRead {
 
   /** A local scan is not hedged: another node would only repeat it. */
   private boolean shouldHedgeLocalPart(Attempt attempt, long elapsedMillis) {
-    BitSet shardIds = requireNonNull(attempt.route().get(cluster.self()));
+    BitSet shardIds = requireNonNull(attempt.route().get(self));
     return !context.localReader().hasInMemory(shardIds, attempt.selection().snapshotId())
         && (elapsedMillis >= LATE_HEDGE_DELAY_MILLIS
-            || (!QueryPart.hasSlices(attempt.sources())
-                && cluster.relayLinks().findRelay() == null));
+            || (!QueryPart.hasSlices(attempt.sources()) && relayLinks.findRelay() == null));
   }
 
   /** Returns whether waiting for min_snapshot would only delay the retry on another node. */
   private boolean isSnapshotUnreachable() {
-    ServeProgress own = cluster.peers().getServeProgress(cluster.self());
+    ServeProgress own = peers.getServeProgress(self);
     return (own.snapshotId() < options.minSnapshot()
             || !QueryPart.collectShardIds(shardSources).stream().allMatch(own::hasShard))
         && !isExecuting()
-        && (cluster.health().isPartitionConfirmed()
-            || (attempts.isEmpty() && cluster.health().isLagging()));
+        && (health.isPartitionConfirmed() || (attempts.isEmpty() && health.isLagging()));
   }
 
   private boolean awaitsLocalSnapshot(Attempt attempt) {
-    return attempt.route().containsKey(cluster.self())
-        && cluster.peers().getServeProgress(cluster.self()).snapshotId()
-            < attempt.selection().snapshotId();
+    return attempt.route().containsKey(self)
+        && peers.getServeProgress(self).snapshotId() < attempt.selection().snapshotId();
   }
 
   private boolean mayRunLong() {
@@ -241,16 +263,16 @@ final class CoordinatedRead {
                     attempt.listPendingMembers().stream()
                         .allMatch(
                             member ->
-                                cluster.peers().getServeProgress(member).snapshotId()
+                                peers.getServeProgress(member).snapshotId()
                                     >= attempt.selection().snapshotId()));
   }
 
   private void tryStartAttempt() {
-    ShardRouter router = new ShardRouter(cluster, rotation, !avoidedMembers.isEmpty());
+    ShardRouter router = context.locator().createRouter(rotation, !avoidedMembers.isEmpty());
     // A tag is nearly always older than the slices.
     List<QueryPart> sources =
         router.prefersLocal()
-                && !avoidedMembers.contains(cluster.self())
+                && !avoidedMembers.contains(self)
                 && !options.csv()
                 && options.tag().isEmpty()
             ? context
@@ -261,10 +283,11 @@ final class CoordinatedRead {
     try {
       selection =
           attempts.isEmpty()
-              ? SnapshotSelector.select(
-                  cluster, options, router.chooseReadSnapshotId(QueryPart.collectShardIds(sources)))
+              ? context
+                  .selector()
+                  .select(options, router.chooseReadSnapshotId(QueryPart.collectShardIds(sources)))
               : attempts.getFirst().selection();
-      SnapshotSelector.checkStaleness(cluster, options, selection.snapshotId());
+      context.selector().checkStaleness(options, selection.snapshotId());
     } catch (RequestException e) {
       onSelectionRefused(e);
       return;
@@ -286,7 +309,7 @@ final class CoordinatedRead {
       return;
     }
     if (QueryPart.hasSlices(sources)) {
-      route.putIfAbsent(cluster.self(), new BitSet());
+      route.putIfAbsent(self, new BitSet());
     }
     if (!Iterables.any(attempts, attempt -> attempt.route().equals(route))) {
       Attempt attempt =
@@ -313,7 +336,7 @@ final class CoordinatedRead {
     lastRefusal = RequestException.unavailable(refusal.detail());
     if (!syncRequested && (mayLackTag || options.maxStalenessMillis().isPresent())) {
       syncRequested = true;
-      cluster.log().sync(succeeded -> executor.execute(() -> onSynced(succeeded)));
+      log.sync(succeeded -> executor.execute(() -> onSynced(succeeded)));
     }
   }
 
@@ -326,7 +349,7 @@ final class CoordinatedRead {
 
   private void readPart(Attempt attempt, Member member, BitSet ids) {
     long snapshotId = attempt.selection().snapshotId();
-    boolean isLocal = member.equals(cluster.self());
+    boolean isLocal = member.equals(self);
     List<QueryPart> queryParts = new ArrayList<>(queries.size());
     for (QueryPart source : attempt.sources()) {
       QueryPart queryPart = source.restrictTo(ids, isLocal);
@@ -377,7 +400,7 @@ final class CoordinatedRead {
    */
   private void repeatLongExport(Attempt failed) {
     if (options.csv()
-        && cluster.environment().monotonicMillis() - startMillis >= REFUSAL_TIMEOUT_MILLIS
+        && environment.monotonicMillis() - startMillis >= REFUSAL_TIMEOUT_MILLIS
         && lateAttemptCount++ < MAX_LATE_ATTEMPT_COUNT) {
       failed.context().close();
       tryStartAttempt();
@@ -419,8 +442,8 @@ final class CoordinatedRead {
     // An export may scan for longer than the default limit, which it met when it began.
     long stalenessMillis =
         options.csv() && options.maxStalenessMillis().isEmpty()
-            ? cluster.log().getStalenessMillis(selection.snapshotId())
-            : SnapshotSelector.checkStaleness(cluster, options, selection.snapshotId());
+            ? log.getStalenessMillis(selection.snapshotId())
+            : context.selector().checkStaleness(options, selection.snapshotId());
     return new Answer(
         selection.snapshotId(), selection.commitTimeMillis(), stalenessMillis, results);
   }

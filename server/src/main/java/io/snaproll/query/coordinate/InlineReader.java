@@ -1,6 +1,5 @@
 package io.snaproll.query.coordinate;
 
-import io.snaproll.cluster.Cluster;
 import io.snaproll.common.RequestException;
 import io.snaproll.query.coordinate.SnapshotSelector.Selection;
 import io.snaproll.query.format.QueryResult;
@@ -19,13 +18,19 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class InlineReader {
-  private final Cluster cluster;
+  private final SnapshotSelector selector;
+  private final ShardLocator locator;
   private final ShardReplicator replicator;
   private final TileReader tileReader;
 
-  InlineReader(Cluster cluster, ShardReplicator replicator, long maxCacheBytes) {
+  InlineReader(
+      SnapshotSelector selector,
+      ShardLocator locator,
+      ShardReplicator replicator,
+      long maxCacheBytes) {
     tileReader = new TileReader(maxCacheBytes);
-    this.cluster = cluster;
+    this.selector = selector;
+    this.locator = locator;
     this.replicator = replicator;
   }
 
@@ -42,14 +47,12 @@ final class InlineReader {
       // A selection takes the lock of the lake's state, which the newest snapshot does not need.
       Selection selection =
           options.fixesSnapshot()
-              ? SnapshotSelector.select(cluster, options, served.snapshotId())
-              : SnapshotSelector.selectServed(cluster, options, served);
+              ? selector.select(options, served.snapshotId())
+              : selector.selectServed(options, served);
       long snapshotId = selection.snapshotId();
-      long stalenessMillis =
-          SnapshotSelector.checkStaleness(cluster, options, selection.snapshotId());
+      long stalenessMillis = selector.checkStaleness(options, selection.snapshotId());
       List<QueryResult> results =
-          served.isRecent(snapshotId)
-                  && ShardRouter.prefersLocal(cluster, snapshotId, stalenessMillis)
+          served.isRecent(snapshotId) && locator.prefersLocal(snapshotId, stalenessMillis)
               ? tileReader.tryRead(queries, served.toShardSet(), snapshotId, maxRankingCount)
               : null;
       return results == null

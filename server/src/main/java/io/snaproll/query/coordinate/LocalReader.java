@@ -1,9 +1,10 @@
 package io.snaproll.query.coordinate;
 
 import com.google.common.collect.Lists;
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.lake.Member;
 import io.snaproll.query.execute.PartialResult;
 import io.snaproll.query.execute.PointQuery;
 import io.snaproll.query.execute.ShardSet;
@@ -18,6 +19,7 @@ import io.snaproll.rollup.replica.ServedShards;
 import io.snaproll.rollup.replica.ShardReplicator;
 import io.snaproll.rollup.segment.MissingExtentException;
 import io.snaproll.rollup.segment.PageFaultException;
+import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.runtime.WorkLimits;
 import java.util.ArrayList;
@@ -36,19 +38,25 @@ final class LocalReader {
   private static final long REPLAY_POLL_INTERVAL_MILLIS = 100;
   private static final long MAX_PAGE_ROW_COUNT = 2_000_000;
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final LogFollower log;
+  private final Member self;
   private final ShardReplicator replicator;
   private final ArchivedShards archivedShards;
   private final ScanPool scanPool;
   private final CoarseTimer timer;
 
   LocalReader(
-      Cluster cluster,
+      Environment environment,
+      LogFollower log,
+      Member self,
       ShardReplicator replicator,
       ArchivedShards archivedShards,
       ScanPool scanPool,
       CoarseTimer timer) {
-    this.cluster = cluster;
+    this.environment = environment;
+    this.log = log;
+    this.self = self;
     this.replicator = replicator;
     this.archivedShards = archivedShards;
     this.scanPool = scanPool;
@@ -90,7 +98,7 @@ final class LocalReader {
       return readApplied(parts, snapshotId, context);
     }
     CompletableFuture<Boolean> woken = new CompletableFuture<>();
-    long deadlineMillis = cluster.environment().monotonicMillis() + MAX_WAIT_MILLIS;
+    long deadlineMillis = environment.monotonicMillis() + MAX_WAIT_MILLIS;
     if (!replicator
         .getWaiters()
         .add(snapshotId, deadlineMillis, executor, () -> woken.complete(true))) {
@@ -166,7 +174,7 @@ final class LocalReader {
 
   /** A view that was dropped before the checkpoint of its tag is being replayed for that tag. */
   private boolean awaitsDroppedView(List<Shard> shards, List<Query> queries, long snapshotId) {
-    return cluster.state().isTagged(snapshotId)
+    return log.getState().isTagged(snapshotId)
         && shards.stream()
             .anyMatch(shard -> !queries.stream().map(Query::view).allMatch(shard::hasView));
   }
@@ -275,6 +283,6 @@ final class LocalReader {
   private RequestException refuse(long snapshotId) {
     return RequestException.unavailable(
         "node %s cannot read snapshot=%d; its shards are at snapshot %d"
-            .formatted(cluster.self().nodeId(), snapshotId, replicator.getServed().snapshotId()));
+            .formatted(self.nodeId(), snapshotId, replicator.getServed().snapshotId()));
   }
 }

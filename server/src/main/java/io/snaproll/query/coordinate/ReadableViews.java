@@ -2,11 +2,13 @@ package io.snaproll.query.coordinate;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.GrantLease;
+import io.snaproll.cluster.LogFollower;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Hold;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Rebuild;
 import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.lake.SourceGap;
@@ -28,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class ReadableViews {
   private static final int MAX_TAGGED_PARSER_COUNT = 32;
 
-  private final Cluster cluster;
+  private final LogFollower log;
+  private final GrantLease grantLease;
   private final SchemaCatalog catalog;
   private final Cache<Schema, QueryParser> taggedParsers =
       Caffeine.newBuilder()
@@ -38,10 +41,11 @@ final class ReadableViews {
           .build();
   private volatile QueryParser parser;
 
-  ReadableViews(Cluster cluster) {
-    this.cluster = cluster;
-    catalog = cluster.lake().catalog();
-    parser = new QueryParser(cluster.lake().schema());
+  ReadableViews(Lake lake, LogFollower log, GrantLease grantLease) {
+    this.log = log;
+    this.grantLease = grantLease;
+    catalog = lake.catalog();
+    parser = new QueryParser(lake.schema());
   }
 
   /** Returns the parser of the newest schema. */
@@ -66,9 +70,9 @@ final class ReadableViews {
     if (tagName == null) {
       return snapshotId == null
           ? getParser()
-          : getParser(cluster.state().findReadSchema(snapshotId));
+          : getParser(log.getState().findReadSchema(snapshotId));
     }
-    Hold tag = cluster.state().findTag(tagName);
+    Hold tag = log.getState().findTag(tagName);
     if (tag == null) {
       throw new RequestException(ErrorCode.NOT_FOUND, "tag=" + tagName + " does not exist");
     }
@@ -85,7 +89,7 @@ final class ReadableViews {
       }
       SchemaCatalog.Versions versions = catalog.getVersions();
       boolean mayRefuse =
-          versions.getLatest().version() > 0 || !cluster.state().getSources().gaps().isEmpty();
+          versions.getLatest().version() > 0 || !log.getState().getSources().gaps().isEmpty();
       if (mayRefuse && findRefusal(versions, query, snapshotId) != null) {
         return false;
       }
@@ -98,13 +102,13 @@ final class ReadableViews {
     for (Query query : queries) {
       RequestException refusal =
           lacksLease(query)
-              ? cluster.grantLease().createExpiryError()
+              ? grantLease.createExpiryError()
               : findRefusal(catalog.getVersions(), query, snapshotId);
       if (refusal != null) {
         throw refusal;
       }
     }
-    Rebuild rebuild = cluster.state().getRebuilds().findRebuild(snapshotId);
+    Rebuild rebuild = log.getState().getRebuilds().findRebuild(snapshotId);
     if (rebuild != null) {
       throw RequestException.unavailable(rebuild.describeProgress());
     }
@@ -116,13 +120,12 @@ final class ReadableViews {
    * may change meanwhile.
    */
   ReadOptions restrict(List<Query> queries, ReadOptions options) {
-    checkReadable(queries, options.findFixedSnapshotId(cluster.state()));
+    checkReadable(queries, options.findFixedSnapshotId(log.getState()));
     long minSnapshot = options.minSnapshot();
     for (Query query : queries) {
       minSnapshot =
           Math.max(minSnapshot, catalog.getVersions().history().getReadySnapshotId(query.view()));
-      minSnapshot =
-          Math.max(minSnapshot, cluster.state().getSources().findLastGapEnd(query.view()));
+      minSnapshot = Math.max(minSnapshot, log.getState().getSources().findLastGapEnd(query.view()));
     }
     return options.fixesSnapshot()
         ? options
@@ -139,11 +142,11 @@ final class ReadableViews {
    * companion has the same state of the database for all {@code requestViews}.
    */
   ReadOptions resolveTag(List<View> requestViews, ReadOptions options) {
-    Hold tag = options.tag().map(cluster.state()::findTag).orElse(null);
+    Hold tag = options.tag().map(log.getState()::findTag).orElse(null);
     if (tag == null) {
       return options;
     }
-    SourceGap gap = cluster.state().getSources().findCompletingGap(requestViews, tag.snapshotId());
+    SourceGap gap = log.getState().getSources().findCompletingGap(requestViews, tag.snapshotId());
     Hold companion = gap == null ? null : findCompanion(gap, tag);
     return companion == null
         ? options
@@ -156,12 +159,12 @@ final class ReadableViews {
   }
 
   private @Nullable Hold findCompanion(SourceGap gap, Hold tag) {
-    Hold companion = cluster.state().findTag(gap.formatCompanionName(tag.name()));
+    Hold companion = log.getState().findTag(gap.formatCompanionName(tag.name()));
     return companion != null && companion.snapshotId() == gap.endSnapshotId() ? companion : null;
   }
 
   private boolean lacksLease(Query query) {
-    return query.requiredGrant() != Grant.NONE && cluster.grantLease().isExpired();
+    return query.requiredGrant() != Grant.NONE && grantLease.isExpired();
   }
 
   private @Nullable RequestException findRefusal(
@@ -170,7 +173,7 @@ final class ReadableViews {
     Schema schema =
         versions.getLatest().views().contains(view)
             ? versions.getLatest()
-            : cluster.state().findReadSchema(snapshotId);
+            : log.getState().findReadSchema(snapshotId);
     // A query that was parsed before a REVOKE may have waited for a snapshot after it.
     if (query.requiredGrant() != Grant.NONE
         && !schema.getGrant(view).includes(query.requiredGrant())) {
@@ -195,17 +198,17 @@ final class ReadableViews {
           "view=%s does not exist at snapshot=%d; its first snapshot is %d"
               .formatted(view, snapshotId, backfill.readySnapshotId()));
     }
-    SourceGap gap = cluster.state().getSources().findGap(view, snapshotId);
+    SourceGap gap = log.getState().getSources().findGap(view, snapshotId);
     if (gap == null) {
       return null;
     }
     // A retry reads a later snapshot, unless a pin or a tag fixes this one.
-    boolean isFinal = gap.hasEnded() && cluster.state().isHeld(snapshotId);
+    boolean isFinal = gap.hasEnded() && log.getState().isHeld(snapshotId);
     if (!isFinal) {
       return RequestException.unavailable(gap.describeRefusal("view=" + view));
     }
     String remedy =
-        cluster.state().getRetention().tags().stream()
+        log.getState().getRetention().tags().stream()
             .filter(tag -> tag.snapshotId() == snapshotId && findCompanion(gap, tag) != null)
             .map(tag -> ", such as tag=" + gap.formatCompanionName(tag.name()))
             .findAny()

@@ -5,8 +5,9 @@ import com.google.common.collect.Lists;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
 import io.snaproll.cluster.Message;
+import io.snaproll.cluster.Transport;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Member;
@@ -16,6 +17,8 @@ import io.snaproll.query.format.QueryResult;
 import io.snaproll.query.plan.KeyPartition;
 import io.snaproll.query.plan.Query;
 import io.snaproll.rollup.SliceIndex;
+import io.snaproll.runtime.Environment;
+import io.snaproll.runtime.MemoryAccount;
 import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.runtime.WorkLimits;
@@ -173,7 +176,11 @@ final class RemoteReads {
 
   private record Batch(long startMillis, List<Request> requests) {}
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final MemoryAccount memoryAccount;
+  private final LogFollower log;
+  private final Transport transport;
+  private final Member self;
   private final ReadableViews views;
   private final LocalReader localReader;
   private final CoarseTimer timer;
@@ -189,28 +196,35 @@ final class RemoteReads {
   /** Starts at a random value, so that a reply to an earlier process matches no request. */
   private final AtomicLong nextRequestId;
 
-  RemoteReads(Cluster cluster, ReadableViews views, LocalReader localReader, CoarseTimer timer) {
+  RemoteReads(
+      Environment environment,
+      MemoryAccount memoryAccount,
+      LogFollower log,
+      Transport transport,
+      Member self,
+      ReadableViews views,
+      LocalReader localReader,
+      CoarseTimer timer) {
     this.timer = timer;
-    this.cluster = cluster;
+    this.environment = environment;
+    this.memoryAccount = memoryAccount;
+    this.log = log;
+    this.transport = transport;
+    this.self = self;
     this.views = views;
     this.localReader = localReader;
-    nextRequestId = new AtomicLong(cluster.environment().nextRandomLong());
-    executor = cluster.environment().createExecutor("remote-read", 1);
-    cluster.transport().register(ReadShards.class, Runnable::run, this::serveBatch);
-    cluster.transport().register(CancelRead.class, Runnable::run, this::cancelRead);
-    cluster.transport().register(FetchReplyChunk.class, Runnable::run, this::serveChunk);
-    cluster.transport().register(ProbeReply.class, Runnable::run, this::serveProbe);
-    cluster.transport().register(ReplyProbed.class, Runnable::run, this::refetchLostChunk);
-    cluster.transport().register(ReplyChunk.class, Runnable::run, this::receiveChunk);
-    cluster
-        .transport()
-        .register(ReadUnknown.class, Runnable::run, (_, unknown) -> retryRead(unknown.requestId()));
-    cluster
-        .transport()
-        .register(
-            ShardsRead.class,
-            Runnable::run,
-            (_, batch) -> batch.replies().forEach(this::completeRead));
+    nextRequestId = new AtomicLong(environment.nextRandomLong());
+    executor = environment.createExecutor("remote-read", 1);
+    transport.register(ReadShards.class, Runnable::run, this::serveBatch);
+    transport.register(CancelRead.class, Runnable::run, this::cancelRead);
+    transport.register(FetchReplyChunk.class, Runnable::run, this::serveChunk);
+    transport.register(ProbeReply.class, Runnable::run, this::serveProbe);
+    transport.register(ReplyProbed.class, Runnable::run, this::refetchLostChunk);
+    transport.register(ReplyChunk.class, Runnable::run, this::receiveChunk);
+    transport.register(
+        ReadUnknown.class, Runnable::run, (_, unknown) -> retryRead(unknown.requestId()));
+    transport.register(
+        ShardsRead.class, Runnable::run, (_, batch) -> batch.replies().forEach(this::completeRead));
   }
 
   /**
@@ -232,7 +246,7 @@ final class RemoteReads {
         new PendingRead(
             member,
             isTile,
-            cluster.environment().monotonicMillis(),
+            environment.monotonicMillis(),
             new Download(context),
             () -> read(member, parts, snapshotId, isTile, callerExecutor, context),
             reply));
@@ -259,7 +273,7 @@ final class RemoteReads {
             peerLoad.recordEnd(member);
             reply.completeExceptionally(cause);
             sendBatch(member);
-            cluster.transport().send(member, new CancelRead(requestId));
+            transport.send(member, new CancelRead(requestId));
           }
         });
     if (!isTile) {
@@ -285,7 +299,7 @@ final class RemoteReads {
   }
 
   private void enqueueRequest(Member member, Request request, Executor callerExecutor) {
-    long nowMillis = cluster.environment().monotonicMillis();
+    long nowMillis = environment.monotonicMillis();
     Batch batch;
     int size;
     synchronized (batchesByMember) {
@@ -310,7 +324,7 @@ final class RemoteReads {
       batch = batchesByMember.remove(member);
     }
     if (batch != null) {
-      cluster.transport().send(member, new ReadShards(batch.requests()));
+      transport.send(member, new ReadShards(batch.requests()));
     }
   }
 
@@ -318,8 +332,7 @@ final class RemoteReads {
     List<Reply> replies = new ArrayList<>(batch.requests().size());
     for (Request request : batch.requests()) {
       RequestContext context =
-          new RequestContext(
-              cluster.environment(), cluster.memory(), request.pool(), request.owner());
+          new RequestContext(environment, memoryAccount, request.pool(), request.owner());
       CompletableFuture<Reply> reply = createReply(request, context);
       if (reply.state() == Future.State.SUCCESS && !isLarge(reply.resultNow())) {
         replies.add(reply.resultNow());
@@ -329,7 +342,7 @@ final class RemoteReads {
       }
     }
     if (!replies.isEmpty()) {
-      cluster.transport().send(sender, new ShardsRead(replies));
+      transport.send(sender, new ShardsRead(replies));
     }
   }
 
@@ -350,9 +363,9 @@ final class RemoteReads {
                 retainedById.put(id, new RetainedReply(chunked, new AtomicBoolean()));
                 context.addCancelListener(_ -> retainedById.remove(id));
                 scheduleExpiry(id, context);
-                cluster.transport().send(sender, chunked.readChunk(requestId, 0));
+                transport.send(sender, chunked.readChunk(requestId, 0));
               } else {
-                cluster.transport().send(sender, new ShardsRead(List.of(reply)));
+                transport.send(sender, new ShardsRead(List.of(reply)));
                 context.close();
               }
             });
@@ -368,7 +381,7 @@ final class RemoteReads {
             context.close();
           }
         };
-    cluster.environment().schedule(REPLY_IDLE_TIMEOUT_MILLIS, executor, expiry);
+    environment.schedule(REPLY_IDLE_TIMEOUT_MILLIS, executor, expiry);
   }
 
   private void answerRequester(
@@ -377,10 +390,10 @@ final class RemoteReads {
     RetainedReply retained = retainedById.get(id);
     if (retained != null) {
       retained.recentlyFetched().set(true);
-      cluster.transport().send(sender, answerFactory.apply(retained.reply()));
+      transport.send(sender, answerFactory.apply(retained.reply()));
     } else if (!contextsById.containsKey(id)) {
-      Runnable send = () -> cluster.transport().send(sender, new ReadUnknown(requestId));
-      cluster.environment().schedule(UNKNOWN_REQUEST_DELAY_MILLIS, executor, send);
+      Runnable send = () -> transport.send(sender, new ReadUnknown(requestId));
+      environment.schedule(UNKNOWN_REQUEST_DELAY_MILLIS, executor, send);
     }
   }
 
@@ -396,7 +409,7 @@ final class RemoteReads {
   private void refetchLostChunk(Member sender, ReplyProbed probed) {
     PendingRead pending = pendingById.get(probed.fetch().requestId());
     if (pending != null && pending.download().getOffset() == probed.fetch().offset()) {
-      cluster.transport().send(sender, probed.fetch());
+      transport.send(sender, probed.fetch());
     }
   }
 
@@ -410,22 +423,21 @@ final class RemoteReads {
           }
           long currentOffset = pending.download().getOffset();
           if (currentOffset == offset) {
-            cluster
-                .transport()
-                .send(pending.member(), new ProbeReply(new FetchReplyChunk(requestId, offset)));
+            transport.send(
+                pending.member(), new ProbeReply(new FetchReplyChunk(requestId, offset)));
             scheduleRefetch(requestId, offset, Math.min(2 * delayMillis, MAX_REFETCH_DELAY_MILLIS));
           } else {
             scheduleRefetch(requestId, currentOffset, delayMillis);
           }
         };
-    cluster.environment().schedule(delayMillis, executor, refetch);
+    environment.schedule(delayMillis, executor, refetch);
   }
 
   private void receiveChunk(Member sender, ReplyChunk chunk) {
     long requestId = chunk.requestId();
     PendingRead pending = pendingById.get(requestId);
     if (pending == null) {
-      cluster.transport().send(sender, new CancelRead(requestId));
+      transport.send(sender, new CancelRead(requestId));
       return;
     }
     try {
@@ -435,14 +447,14 @@ final class RemoteReads {
       }
       long nextOffset = chunk.offset() + chunk.bytes().length;
       if (nextOffset < reply.countBytes()) {
-        cluster.transport().send(pending.member(), new FetchReplyChunk(requestId, nextOffset));
+        transport.send(pending.member(), new FetchReplyChunk(requestId, nextOffset));
         return;
       }
       completeRead(new Reply(requestId, reply.results(), null, ""));
     } catch (RequestException refusal) {
       completeRead(new Reply(requestId, List.of(), refusal.code(), refusal.detail()));
     }
-    cluster.transport().send(pending.member(), new CancelRead(requestId));
+    transport.send(pending.member(), new CancelRead(requestId));
   }
 
   /** Leaves only the encoded results reserved in {@code context}. */
@@ -485,7 +497,7 @@ final class RemoteReads {
       if (query == null || query.view().id() != part.viewId()) {
         return CompletableFuture.failedFuture(
             RequestException.unavailable(
-                "node " + cluster.self().nodeId() + " has another version of the schema"));
+                "node " + self.nodeId() + " has another version of the schema"));
       }
       parts.add(
           new QueryPart(
@@ -502,7 +514,7 @@ final class RemoteReads {
 
   private @Nullable Query tryParseQuery(String queryText, long snapshotId) {
     try {
-      return views.getParser(cluster.state().findReadSchema(snapshotId)).parse(queryText);
+      return views.getParser(log.getState().findReadSchema(snapshotId)).parse(queryText);
     } catch (RequestException e) {
       return null;
     }
@@ -531,7 +543,7 @@ final class RemoteReads {
     if (reply.errorCode() == null) {
       // One caller's scans must not delay the batches and hedges of others' tiles.
       if (pending.isTile()) {
-        peerLoad.recordReply(pending.startMillis(), cluster.environment().monotonicMillis());
+        peerLoad.recordReply(pending.startMillis(), environment.monotonicMillis());
       }
       pending.results().complete(reply.results());
     } else {

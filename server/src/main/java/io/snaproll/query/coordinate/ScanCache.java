@@ -1,12 +1,14 @@
 package io.snaproll.query.coordinate;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.lake.Lake;
 import io.snaproll.query.format.QueryResult;
 import io.snaproll.query.plan.Query;
 import io.snaproll.query.plan.QueryKey;
 import io.snaproll.query.plan.ReadOptions;
+import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.RequestContext;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +33,10 @@ final class ScanCache {
 
   private record Entry(long startMillis, long minSnapshot, CompletableFuture<Answer> answer) {}
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final SnapshotSelector selector;
   private final Map<Key, Entry> entriesByKey = new ConcurrentHashMap<>();
 
   private final long maxBytes;
@@ -39,21 +44,27 @@ final class ScanCache {
   /** What was admitted since the last sweep; an entry outlives at most one. */
   private final AtomicLong admittedBytes = new AtomicLong();
 
-  ScanCache(Cluster cluster, long maxBytes) {
-    this.cluster = cluster;
+  ScanCache(
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      SnapshotSelector selector,
+      long maxBytes) {
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
+    this.selector = selector;
     this.maxBytes = maxBytes;
   }
 
   void start() {
-    cluster
-        .environment()
-        .repeat(
-            MAX_AGE_MILLIS,
-            cluster.environment().createExecutor("scan-cache", 1),
-            () -> {
-              entriesByKey.values().removeIf(this::isExpired);
-              admittedBytes.set(0);
-            });
+    environment.repeat(
+        MAX_AGE_MILLIS,
+        environment.createExecutor("scan-cache", 1),
+        () -> {
+          entriesByKey.values().removeIf(this::isExpired);
+          admittedBytes.set(0);
+        });
   }
 
   /**
@@ -115,15 +126,15 @@ final class ScanCache {
   private @Nullable Key findKey(Query query, ReadOptions options) {
     if (options.csv()
         || options.maxStalenessMillis().isPresent()
-        || cluster.lake().config().findLoss(options.minSnapshot()) != null
-        || options.minSnapshot() > cluster.state().getLatest().id()) {
+        || lake.config().findLoss(options.minSnapshot()) != null
+        || options.minSnapshot() > log.getState().getLatest().id()) {
       return null;
     }
     if (!options.fixesSnapshot()) {
       return new Key(query.cacheKey(), NEWEST);
     }
     try {
-      return new Key(query.cacheKey(), SnapshotSelector.select(cluster, options, 0).snapshotId());
+      return new Key(query.cacheKey(), selector.select(options, 0).snapshotId());
     } catch (RequestException e) {
       return null;
     }
@@ -134,7 +145,7 @@ final class ScanCache {
     if (entriesByKey.size() >= MAX_ENTRY_COUNT) {
       return reader.get();
     }
-    long startMillis = cluster.environment().monotonicMillis();
+    long startMillis = environment.monotonicMillis();
     CompletableFuture<Answer> answer = reader.get().thenApply(ScanCache::retainJson);
     Entry entry = new Entry(startMillis, options.minSnapshot(), answer);
     entriesByKey.put(key, entry);
@@ -165,11 +176,11 @@ final class ScanCache {
     return new Answer(
         answer.snapshotId(),
         answer.commitTimeMillis(),
-        cluster.log().getStalenessMillis(answer.snapshotId()),
+        log.getStalenessMillis(answer.snapshotId()),
         answer.results());
   }
 
   private boolean isExpired(Entry entry) {
-    return cluster.environment().monotonicMillis() - entry.startMillis() > MAX_AGE_MILLIS;
+    return environment.monotonicMillis() - entry.startMillis() > MAX_AGE_MILLIS;
   }
 }

@@ -5,7 +5,12 @@ import com.google.common.primitives.Longs;
 import io.snaproll.access.Caller;
 import io.snaproll.access.Permission;
 import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.OwnMembership;
+import io.snaproll.cluster.Peers;
 import io.snaproll.common.RequestException;
+import io.snaproll.lake.Lake;
+import io.snaproll.lake.Member;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.query.format.QueryResult;
 import io.snaproll.query.plan.Query;
@@ -22,6 +27,7 @@ import io.snaproll.rollup.replica.RollupStorage;
 import io.snaproll.rollup.replica.SegmentPrefetcher;
 import io.snaproll.rollup.replica.ShardReplay;
 import io.snaproll.rollup.replica.ShardReplicator;
+import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.Schema;
@@ -43,7 +49,13 @@ public final class ServeService {
   private static final int CACHE_HEAP_DIVISOR = 128;
   private static final long MAX_CACHE_BYTES = 16 << 20;
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Peers peers;
+  private final Member self;
+  private final OwnMembership ownMembership;
+  private final ShardLocator locator;
   private final long checkpointIntervalMillis;
   private final ReadableViews views;
   private final GapFallback gapFallback;
@@ -58,25 +70,62 @@ public final class ServeService {
   private final LongAdder inlineAttemptCount = new LongAdder();
 
   public ServeService(
-      Cluster cluster, ChangeFeed feed, RollupStorage storage, long checkpointIntervalMillis) {
-    this.cluster = cluster;
+      Cluster cluster,
+      ShardLocator locator,
+      SnapshotSelector selector,
+      ChangeFeed feed,
+      RollupStorage storage,
+      long checkpointIntervalMillis) {
+    environment = cluster.environment();
+    lake = cluster.lake();
+    log = cluster.log();
+    peers = cluster.peers();
+    self = cluster.self();
+    ownMembership = cluster.ownMembership();
+    this.locator = locator;
     this.checkpointIntervalMillis = checkpointIntervalMillis;
-    views = new ReadableViews(cluster);
-    gapFallback = new GapFallback(cluster);
-    CheckpointCatalog catalog = new CheckpointCatalog(cluster, storage.directory());
+    views = new ReadableViews(cluster.lake(), cluster.log(), cluster.grantLease());
+    gapFallback = new GapFallback(cluster.lake(), cluster.log(), locator);
+    CheckpointCatalog catalog =
+        new CheckpointCatalog(
+            cluster.environment(), cluster.lake(), cluster.log(), storage.directory());
     RollupMemory memory =
         new RollupMemory(cluster.environment(), cluster.memory(), storage.maxHeapBytes());
     diskReserve =
         new DiskReserve(
             storage.freeDiskBytes(), () -> cluster.memory().getReservedBytes(MemoryPool.ROLLUPS));
     replicator =
-        new ShardReplicator(new ShardReplay.Context(cluster, feed, catalog, memory), diskReserve);
-    checkpointer = new Checkpointer(cluster, catalog, replicator);
+        new ShardReplicator(
+            new ShardReplay.Context(
+                cluster.environment(),
+                cluster.lake(),
+                cluster.log(),
+                cluster.proposer(),
+                cluster.transport(),
+                cluster.peers(),
+                cluster.self(),
+                cluster.ownMembership(),
+                cluster.stableSnapshots(),
+                feed,
+                catalog,
+                memory),
+            diskReserve);
+    checkpointer =
+        new Checkpointer(
+            cluster.environment(),
+            cluster.lake(),
+            cluster.log(),
+            cluster.peers(),
+            cluster.self(),
+            cluster.ownMembership(),
+            catalog,
+            replicator);
     long cacheBytes =
         Math.min(MAX_CACHE_BYTES, cluster.environment().heapBytes() / CACHE_HEAP_DIVISOR);
     cluster.memory().openReservation(MemoryPool.CACHES, this).setSizeBytes(2 * cacheBytes);
-    inlineReader = new InlineReader(cluster, replicator, cacheBytes);
-    scanCache = new ScanCache(cluster, cacheBytes);
+    inlineReader = new InlineReader(selector, locator, replicator, cacheBytes);
+    scanCache =
+        new ScanCache(cluster.environment(), cluster.lake(), cluster.log(), selector, cacheBytes);
     ScanPool scanPool = new ScanPool(cluster.environment());
     ArchivedShards archivedShards =
         new ArchivedShards(cluster.environment(), cluster.lake(), catalog, checkpointer);
@@ -84,12 +133,36 @@ public final class ServeService {
         new SegmentPrefetcher(
             cluster.environment(), catalog, replicator, archivedShards, diskReserve);
     CoarseTimer timer = new CoarseTimer(cluster.environment());
-    LocalReader localReader = new LocalReader(cluster, replicator, archivedShards, scanPool, timer);
+    LocalReader localReader =
+        new LocalReader(
+            cluster.environment(),
+            cluster.log(),
+            cluster.self(),
+            replicator,
+            archivedShards,
+            scanPool,
+            timer);
     readContext =
         new CoordinatedRead.Context(
-            cluster,
+            cluster.environment(),
+            cluster.lake(),
+            cluster.log(),
+            cluster.peers(),
+            cluster.self(),
+            cluster.health(),
+            cluster.relayLinks(),
+            selector,
+            locator,
             localReader,
-            new RemoteReads(cluster, views, localReader, timer),
+            new RemoteReads(
+                cluster.environment(),
+                cluster.memory(),
+                cluster.log(),
+                cluster.transport(),
+                cluster.self(),
+                views,
+                localReader,
+                timer),
             scanPool,
             timer);
   }
@@ -98,7 +171,7 @@ public final class ServeService {
     replicator.start();
     scanCache.start();
     checkpointer.start(checkpointIntervalMillis);
-    prefetcher.start(checkpointIntervalMillis, cluster::drawOptionalRefresh);
+    prefetcher.start(checkpointIntervalMillis, ownMembership::drawOptionalRefresh);
   }
 
   /**
@@ -107,7 +180,7 @@ public final class ServeService {
    */
   public Query parse(Caller caller, String queryText) {
     caller.checkPermission(Permission.QUERY);
-    if (!cluster.lake().schema().hasDroppedViews()) {
+    if (!lake.schema().hasDroppedViews()) {
       return views.getParser().parse(queryText, caller.filter());
     }
     String snapshot = QueryParser.findParameter(queryText, "snapshot");
@@ -120,7 +193,7 @@ public final class ServeService {
 
   /** Like {@link #parse}, for a query of a page that has {@code options}. */
   public Query parseForPage(Caller caller, String queryText, ReadOptions options) {
-    if (!options.fixesSnapshot() || !cluster.lake().schema().hasDroppedViews()) {
+    if (!options.fixesSnapshot() || !lake.schema().hasDroppedViews()) {
       return parse(caller, queryText);
     }
     caller.checkPermission(Permission.QUERY);
@@ -185,7 +258,7 @@ public final class ServeService {
         };
     // A tag can be deleted and created again, so only the end of the log tells its snapshot.
     return options.tag().isPresent()
-        ? cluster.confirmState().thenComposeAsync(_ -> reader.get(), executor)
+        ? log.confirmState().thenComposeAsync(_ -> reader.get(), executor)
         : reader.get();
   }
 
@@ -232,7 +305,7 @@ public final class ServeService {
     ReadOptions first = gapFallback.resolveOptions(requestViews, options);
     CompletableFuture<Answer> read =
         readOrExport(queries, first, executor, context, snapshotListener);
-    if (options.fixesSnapshot() || cluster.state().getSources().gaps().isEmpty()) {
+    if (options.fixesSnapshot() || log.getState().getSources().gaps().isEmpty()) {
       return read;
     }
     return read.exceptionallyComposeAsync(
@@ -266,7 +339,7 @@ public final class ServeService {
             queries.getFirst(),
             reader,
             getScanPool(),
-            cluster.environment().temporaryDirectory(),
+            environment.temporaryDirectory(),
             executor,
             context)
         .start();
@@ -287,11 +360,11 @@ public final class ServeService {
       RequestContext context,
       LongConsumer snapshotListener) {
     // The catch-up takes seconds, and reads that wait for it would take its processors.
-    if (isCatchingUp() && requestedOptions.minSnapshot() > getVisibleSnapshotId(cluster)) {
+    if (isCatchingUp() && requestedOptions.minSnapshot() > locator.getVisibleSnapshotId()) {
       return CompletableFuture.failedFuture(
           RequestException.unavailable(
               "node %s is catching up, and lacks min_snapshot=%d"
-                  .formatted(cluster.self().nodeId(), requestedOptions.minSnapshot())));
+                  .formatted(self.nodeId(), requestedOptions.minSnapshot())));
     }
     ReadOptions options;
     try {
@@ -333,38 +406,29 @@ public final class ServeService {
     return CompletableFuture.completedFuture(inline);
   }
 
-  /** Returns the newest snapshot at which every shard can be read, or -1. */
-  public static long getVisibleSnapshotId(Cluster cluster) {
-    BitSet shardIds = new BitSet();
-    shardIds.set(0, cluster.lake().config().shardCount());
-    return Math.min(
-        new ShardRouter(cluster, 0, false).chooseSnapshotId(shardIds),
-        cluster.state().getLatest().id());
-  }
-
   /** Returns whether this node serves its assigned shards and some node serves each other one. */
   public boolean isCaughtUp() {
-    BitSet assignedIds = cluster.state().getMembership().getShardIds(cluster.self().nodeId());
+    BitSet assignedIds = log.getState().getMembership().getShardIds(self.nodeId());
     return replicator.getServed().findShards(assignedIds) != null
         && !isCatchingUp()
-        && getVisibleSnapshotId(cluster) >= 0;
+        && locator.getVisibleSnapshotId() >= 0;
   }
 
   /** Returns whether this node answers from shards that have not been current since its start. */
   public boolean isCatchingUp() {
-    return cluster.peers().getServeProgress(cluster.self()).servesBeforeCatchUp();
+    return peers.getServeProgress(self).servesBeforeCatchUp();
   }
 
   /** Returns whether this node is assigned shards and serves none yet. */
   public boolean isRestoring() {
     return replicator.getServed().snapshotId() < 0
-        && !cluster.state().getMembership().getShardIds(cluster.self().nodeId()).isEmpty();
+        && !log.getState().getMembership().getShardIds(self.nodeId()).isEmpty();
   }
 
   /** Returns whether this node's shards, if it has any, were the newest within {@code millis}. */
   public boolean isFresh(long millis) {
     long snapshotId = replicator.getServed().snapshotId();
-    return snapshotId < 0 ? isCaughtUp() : cluster.log().wasNewestWithin(snapshotId, millis);
+    return snapshotId < 0 ? isCaughtUp() : log.wasNewestWithin(snapshotId, millis);
   }
 
   /** Counts the groups of {@code view} in this node's shards. */

@@ -1,8 +1,9 @@
 package io.snaproll.query.coordinate;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
 import io.snaproll.cluster.Peers;
 import io.snaproll.cluster.Peers.ServeProgress;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
 import java.util.ArrayList;
@@ -21,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * affects only latency and freshness: each replica reads exactly the requested snapshot or refuses.
  */
 final class ShardRouter {
-  private static final long FRESH_MILLIS = 1_000;
-  private static final long MAX_PREFERRED_STALENESS_MILLIS = 5_000;
-
   /** An announcement takes time, so a replica that seems this far behind may have the snapshot. */
   private static final long MAX_ANNOUNCEMENT_LAG = 2;
 
@@ -42,15 +40,21 @@ final class ShardRouter {
    * {@code needsPeers} it omits the peers if this node has every shard, so that the cost of a local
    * read does not grow with the cluster.
    */
-  ShardRouter(Cluster cluster, int rotation, boolean needsPeers) {
-    membership = cluster.state().getMembership();
-    peers = cluster.peers();
-    region = cluster.self().region();
-    ServeProgress own = cluster.peers().getServeProgress(cluster.self());
-    long stalenessMillis = cluster.log().getStalenessMillis(own.snapshotId());
-    replicas.add(
-        new Replica(cluster.self(), own, prefersLocal(cluster, own.snapshotId(), stalenessMillis)));
-    int shardCount = cluster.lake().config().shardCount();
+  ShardRouter(
+      Lake lake,
+      LogFollower log,
+      Peers peers,
+      Member self,
+      ShardLocator locator,
+      int rotation,
+      boolean needsPeers) {
+    membership = log.getState().getMembership();
+    this.peers = peers;
+    region = self.region();
+    ServeProgress own = peers.getServeProgress(self);
+    long stalenessMillis = log.getStalenessMillis(own.snapshotId());
+    replicas.add(new Replica(self, own, locator.prefersLocal(own.snapshotId(), stalenessMillis)));
+    int shardCount = lake.config().shardCount();
     if (!needsPeers
         && replicas.getFirst().preferred()
         && BitSet.valueOf(own.shardIds()).cardinality() == shardCount) {
@@ -59,35 +63,12 @@ final class ShardRouter {
     List<Member> members = membership.members();
     for (int i = 0; i < members.size(); i++) {
       Member member =
-          cluster.peers().resolveProcess(members.get(Math.floorMod(rotation + i, members.size())));
-      ServeProgress progress = cluster.peers().getServeProgress(member);
-      if (progress.snapshotId() >= 0 && !member.equals(cluster.self())) {
+          peers.resolveProcess(members.get(Math.floorMod(rotation + i, members.size())));
+      ServeProgress progress = peers.getServeProgress(member);
+      if (progress.snapshotId() >= 0 && !member.equals(self)) {
         replicas.add(new Replica(member, progress, false));
       }
     }
-  }
-
-  /**
-   * Returns whether to read local shards at {@code snapshotId} even if a peer is ahead. When every
-   * node lags about equally, forwarding would only add work and overload the one that lags least.
-   */
-  static boolean prefersLocal(Cluster cluster, long snapshotId, long stalenessMillis) {
-    if (stalenessMillis <= FRESH_MILLIS) {
-      return true;
-    }
-    if (snapshotId < cluster.state().getOldestRetainedSnapshotId()) {
-      return false;
-    }
-    for (Member member : cluster.state().getMembership().members()) {
-      ServeProgress peer = cluster.peers().getServeProgress(cluster.peers().resolveProcess(member));
-      long peerSnapshotId = peer.hasCaughtUp() ? peer.snapshotId() : -1;
-      if (stalenessMillis > MAX_PREFERRED_STALENESS_MILLIS
-          ? peerSnapshotId > snapshotId
-          : cluster.log().wasNewestWithin(peerSnapshotId, stalenessMillis / 2)) {
-        return false;
-      }
-    }
-    return true;
   }
 
   boolean prefersLocal() {

@@ -1,13 +1,16 @@
 package io.snaproll.query.coordinate;
 
-import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.NodeHealth;
+import io.snaproll.cluster.Peers;
 import io.snaproll.cluster.StableSnapshots;
 import io.snaproll.cluster.StableSnapshots.Publication;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Hold;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
+import io.snaproll.lake.Member;
 import io.snaproll.lake.Restoration;
 import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.rollup.replica.ServedShards;
@@ -24,7 +27,27 @@ public final class SnapshotSelector {
 
   record Selection(long snapshotId, long commitTimeMillis) {}
 
-  private SnapshotSelector() {}
+  private final Lake lake;
+  private final LogFollower log;
+  private final Peers peers;
+  private final Member self;
+  private final NodeHealth health;
+  private final StableSnapshots stableSnapshots;
+
+  public SnapshotSelector(
+      Lake lake,
+      LogFollower log,
+      Peers peers,
+      Member self,
+      NodeHealth health,
+      StableSnapshots stableSnapshots) {
+    this.lake = lake;
+    this.log = log;
+    this.peers = peers;
+    this.self = self;
+    this.health = health;
+    this.stableSnapshots = stableSnapshots;
+  }
 
   /**
    * Selects a snapshot, given the newest that the needed shards have.
@@ -32,9 +55,9 @@ public final class SnapshotSelector {
    * @throws RequestException UNAVAILABLE, NOT_FOUND or SNAPSHOT_EXPIRED, which a newer state may
    *     change
    */
-  static Selection select(Cluster cluster, ReadOptions options, long appliedSnapshotId) {
-    checkSessionToken(cluster, options);
-    LakeState state = cluster.state();
+  Selection select(ReadOptions options, long appliedSnapshotId) {
+    checkSessionToken(options);
+    LakeState state = log.getState();
     long latestId = state.getLatest().id();
     long requiredId = Math.max(options.minSnapshot(), options.snapshot().orElse(0));
     if (requiredId > latestId) {
@@ -54,11 +77,10 @@ public final class SnapshotSelector {
       return new Selection(tag.snapshotId(), tag.commitTimeMillis());
     }
     long oldestId = Math.max(options.minSnapshot(), state.getOldestRetainedSnapshotId());
-    Publication stable = findStable(cluster, options);
+    Publication stable = findStable(options);
     // A node that lags forwards the read at a peer's snapshot, which its own history must not
     // lower.
-    boolean isLocal =
-        appliedSnapshotId <= cluster.peers().getServeProgress(cluster.self()).snapshotId();
+    boolean isLocal = appliedSnapshotId <= peers.getServeProgress(self).snapshotId();
     long newestId = stable != null && isLocal ? stable.snapshotId() : latestId;
     long snapshotId =
         options.snapshot().orElse(Math.max(oldestId, Math.min(appliedSnapshotId, newestId)));
@@ -72,34 +94,34 @@ public final class SnapshotSelector {
   }
 
   /** Selects without the lock of the lake's state, for a read that fixes no snapshot. */
-  static Selection selectServed(Cluster cluster, ReadOptions options, ServedShards served) {
-    checkSessionToken(cluster, options);
-    Publication stable = findStable(cluster, options);
+  Selection selectServed(ReadOptions options, ServedShards served) {
+    checkSessionToken(options);
+    Publication stable = findStable(options);
     return stable != null && stable.snapshotId() < served.snapshotId()
         ? new Selection(stable.snapshotId(), stable.commitTimeMillis())
         : new Selection(served.snapshotId(), served.commitTimeMillis());
   }
 
-  private static void checkSessionToken(Cluster cluster, ReadOptions options) {
-    Restoration loss = cluster.lake().config().findLoss(options.minSnapshot());
+  private void checkSessionToken(ReadOptions options) {
+    Restoration loss = lake.config().findLoss(options.minSnapshot());
     if (loss != null) {
       throw new RequestException(
           ErrorCode.SNAPSHOT_EXPIRED, loss.describeLoss(options.minSnapshot()));
     }
   }
 
-  private static @Nullable Publication findStable(Cluster cluster, ReadOptions options) {
+  private @Nullable Publication findStable(ReadOptions options) {
     return options.minSnapshot() > 0 && options.maxStalenessMillis().isEmpty()
-        ? cluster.stableSnapshots().findStable(options.minSnapshot())
+        ? stableSnapshots.findStable(options.minSnapshot())
         : null;
   }
 
   /** Returns the staleness of {@code snapshotId}, or throws if it exceeds max_staleness_ms. */
-  public static long checkStaleness(Cluster cluster, ReadOptions options, long snapshotId) {
-    long stalenessMillis = cluster.log().getStalenessMillis(snapshotId);
+  public long checkStaleness(ReadOptions options, long snapshotId) {
+    long stalenessMillis = log.getStalenessMillis(snapshotId);
     if (stalenessMillis == LogFollower.UNBOUNDED_STALENESS_MILLIS
         && !options.fixesSnapshot()
-        && !isCatchingUp(cluster)) {
+        && !isCatchingUp()) {
       throw RequestException.unavailable(
           "snapshot " + snapshotId + " was superseded before this node started");
     }
@@ -108,7 +130,7 @@ public final class SnapshotSelector {
           "snapshot %d is %d ms stale, above max_staleness_ms=%d"
               .formatted(snapshotId, stalenessMillis, options.maxStalenessMillis().getAsLong()));
     }
-    if (stalenessMillis > VISIBILITY_LIMIT_MILLIS && hasDefaultLimit(cluster, options)) {
+    if (stalenessMillis > VISIBILITY_LIMIT_MILLIS && hasDefaultLimit(options)) {
       throw RequestException.unavailable(
           "snapshot %d is %d ms stale; retry, or allow that with max_staleness_ms"
               .formatted(snapshotId, stalenessMillis));
@@ -120,14 +142,14 @@ public final class SnapshotSelector {
    * Dashboards keep their last figures while the lake or a merge node is unreachable, and while the
    * node catches up after a start at which no other node had later ones.
    */
-  private static boolean hasDefaultLimit(Cluster cluster, ReadOptions options) {
+  private boolean hasDefaultLimit(ReadOptions options) {
     return !options.fixesSnapshot()
         && options.maxStalenessMillis().isEmpty()
-        && !cluster.health().hasFeedOutage()
-        && !isCatchingUp(cluster);
+        && !health.hasFeedOutage()
+        && !isCatchingUp();
   }
 
-  private static boolean isCatchingUp(Cluster cluster) {
-    return cluster.peers().getServeProgress(cluster.self()).servesBeforeCatchUp();
+  private boolean isCatchingUp() {
+    return peers.getServeProgress(self).servesBeforeCatchUp();
   }
 }

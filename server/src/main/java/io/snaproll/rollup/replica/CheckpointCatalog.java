@@ -1,7 +1,8 @@
 package io.snaproll.rollup.replica;
 
 import com.google.common.primitives.Longs;
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Retention;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.rollup.Shard;
@@ -33,7 +34,8 @@ public final class CheckpointCatalog {
     Shard createShard(Checkpoint checkpoint, List<Segment> segments) throws IOException;
   }
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final LogFollower log;
   private final ShardCheckpoints checkpoints;
   private final SegmentCache segments;
   private final CheckpointWriter writer;
@@ -42,19 +44,17 @@ public final class CheckpointCatalog {
   /** By shard, a snapshot that was found neither in memory nor in the lake. */
   private final Map<Integer, Long> lostSnapshotIds = new ConcurrentHashMap<>();
 
-  public CheckpointCatalog(Cluster cluster, Path directory) {
-    this.cluster = cluster;
-    Environment environment = cluster.environment();
-    checkpoints = new ShardCheckpoints(cluster.lake(), id -> cluster.state().isTagged(id));
-    segments =
-        new SegmentCache(
-            directory, cluster.lake().store(), checkpoints, environment::monotonicMillis);
+  public CheckpointCatalog(Environment environment, Lake lake, LogFollower log, Path directory) {
+    this.environment = environment;
+    this.log = log;
+    checkpoints = new ShardCheckpoints(lake, id -> log.getState().isTagged(id));
+    segments = new SegmentCache(directory, lake.store(), checkpoints, environment::monotonicMillis);
     writer =
         new CheckpointWriter(
-            cluster.lake(),
+            lake,
             checkpoints,
             segments,
-            () -> cluster.state().getLatest().id(),
+            () -> log.getState().getLatest().id(),
             environment::nextRandomLong);
     ioExecutor = environment.createExecutor("checkpoint-read", IO_THREAD_COUNT);
   }
@@ -98,7 +98,7 @@ public final class CheckpointCatalog {
     Long lostId = lostSnapshotIds.get(shardId);
     return checkpoints.findFloorId(
         shardId,
-        lostId != null && isLost(shardId, lostId) ? lostId : cluster.state().getLatest().id());
+        lostId != null && isLost(shardId, lostId) ? lostId : log.getState().getLatest().id());
   }
 
   /** Loads the restore point of each shard and passes on those that could be loaded. */
@@ -126,7 +126,7 @@ public final class CheckpointCatalog {
   }
 
   private boolean isLost(int shardId, long snapshotId) {
-    Retention retention = cluster.state().getRetention();
+    Retention retention = log.getState().getRetention();
     return !checkpoints.seemsCovered(shardId, snapshotId)
         && (snapshotId >= retention.oldestSnapshotId()
             || Longs.contains(retention.listHeldSnapshotIds(), snapshotId));
@@ -146,7 +146,7 @@ public final class CheckpointCatalog {
           ? null
           : factory.createShard(checkpoint, segments.openShared(checkpoint));
     } catch (IOException | MissingExtentException e) {
-      cluster.environment().recordJobFailure();
+      environment.recordJobFailure();
       LOG.atWarn()
           .addKeyValue("shard_id", shardId)
           .addKeyValue("snapshot_id", snapshotId)

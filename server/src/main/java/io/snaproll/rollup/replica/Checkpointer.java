@@ -1,8 +1,11 @@
 package io.snaproll.rollup.replica;
 
 import com.google.common.primitives.Longs;
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.OwnMembership;
+import io.snaproll.cluster.Peers;
 import io.snaproll.lake.Erasures;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
 import io.snaproll.lake.Retention;
@@ -11,6 +14,7 @@ import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.ShardEncoder;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.segment.WriteCancelledException;
+import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.FailureLog;
 import java.io.IOException;
 import java.util.BitSet;
@@ -38,7 +42,12 @@ public final class Checkpointer {
   private static final int CHECKS_PER_INTERVAL = 6;
   private static final long UNKNOWN_ROW_COUNT = -1;
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Peers peers;
+  private final Member self;
+  private final OwnMembership ownMembership;
   private final CheckpointCatalog catalog;
   private final ShardCheckpoints checkpoints;
   private final ShardReplicator replicator;
@@ -48,29 +57,40 @@ public final class Checkpointer {
   private long visitedRowCount;
   private int remainingCheckCount;
 
-  public Checkpointer(Cluster cluster, CheckpointCatalog catalog, ShardReplicator replicator) {
-    this.cluster = cluster;
+  public Checkpointer(
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Peers peers,
+      Member self,
+      OwnMembership ownMembership,
+      CheckpointCatalog catalog,
+      ShardReplicator replicator) {
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
+    this.peers = peers;
+    this.self = self;
+    this.ownMembership = ownMembership;
     this.catalog = catalog;
     this.replicator = replicator;
     checkpoints = catalog.getCheckpoints();
-    failureLog = new FailureLog(cluster.environment());
-    checkpointedRowCounts = new long[cluster.lake().config().shardCount()];
+    failureLog = new FailureLog(environment);
+    checkpointedRowCounts = new long[lake.config().shardCount()];
     rebuilder = new HoldRebuilder(replicator.getContext(), this::listOwnShardIds);
   }
 
   public void start(long intervalMillis) {
     rebuilder.start();
-    cluster
-        .environment()
-        .repeat(
-            Math.ceilDiv(intervalMillis, CHECKS_PER_INTERVAL),
-            cluster.environment().createMaintenanceExecutor("checkpoint-write", 1),
-            this::visitShardsIfDue);
+    environment.repeat(
+        Math.ceilDiv(intervalMillis, CHECKS_PER_INTERVAL),
+        environment.createMaintenanceExecutor("checkpoint-write", 1),
+        this::visitShardsIfDue);
   }
 
   /** Recovers a snapshot that is neither in memory nor in the lake. */
   void repairSnapshot(int shardId, long snapshotId) {
-    if (Longs.contains(cluster.state().getRetention().listHeldSnapshotIds(), snapshotId)) {
+    if (Longs.contains(log.getState().getRetention().listHeldSnapshotIds(), snapshotId)) {
       rebuilder.requestRepair(shardId, snapshotId);
     } else if (catalog.recordLostSnapshot(shardId, snapshotId)) {
       replicator.requestRepair(shardId);
@@ -78,13 +98,13 @@ public final class Checkpointer {
   }
 
   private void visitShardsIfDue() {
-    long rowCount = cluster.state().getLatest().totalRowCount();
+    long rowCount = log.getState().getLatest().totalRowCount();
     if (--remainingCheckCount > 0 && rowCount - visitedRowCount < MAX_INTERVAL_ROW_COUNT) {
       return;
     }
     remainingCheckCount = CHECKS_PER_INTERVAL;
     visitedRowCount = rowCount;
-    if (!cluster.drawOptionalRefresh()
+    if (!ownMembership.drawOptionalRefresh()
         && replicator.getServed().shardIds().stream().noneMatch(this::isWriter)) {
       return;
     }
@@ -96,7 +116,7 @@ public final class Checkpointer {
     }
     long snapshotId = replicator.getServed().snapshotId();
     // The shards may lag the log, whose later rows still need a checkpoint.
-    Snapshot snapshot = cluster.state().findSnapshot(snapshotId);
+    Snapshot snapshot = log.getState().findSnapshot(snapshotId);
     long servedRowCount = snapshot == null ? UNKNOWN_ROW_COUNT : snapshot.totalRowCount();
     // A round keeps no shard but the current one, because a spill or a restore may replace them
     // all.
@@ -114,7 +134,7 @@ public final class Checkpointer {
   @SuppressWarnings("ReferenceEquality") // A restore replaces a shard by an equal one.
   private void visitShard(Shard shard, long snapshotId, long rowCount) {
     int shardId = shard.shardId();
-    Retention retention = cluster.state().getRetention();
+    Retention retention = log.getState().getRetention();
     ShardReplay.Context context = replicator.getContext();
     BooleanSupplier isReplaced = () -> replicator.getServed().findShard(shardId) != shard;
     LongSupplier retainedBytes =
@@ -143,7 +163,7 @@ public final class Checkpointer {
         && (rowCount != checkpointedRowCounts[shard.shardId()]
             || snapshotId - previousId >= MAX_IDLE_SNAPSHOT_COUNT
             || previousId == 0
-            || cluster.state().getErasures().phase() != Erasures.Phase.COMPLETE
+            || log.getState().getErasures().phase() != Erasures.Phase.COMPLETE
             || ShardEncoder.hasChanges(shard, previousId)
             || hasDroppedView(checkpoints.findKnown(shard.shardId(), previousId)));
   }
@@ -151,7 +171,7 @@ public final class Checkpointer {
   private boolean hasDroppedView(@Nullable Checkpoint checkpoint) {
     return checkpoint != null
         && checkpoint.segments().stream()
-            .anyMatch(segment -> ShardEncoder.hasDroppedView(cluster.lake().schema(), segment));
+            .anyMatch(segment -> ShardEncoder.hasDroppedView(lake.schema(), segment));
   }
 
   private BitSet listOwnShardIds() {
@@ -165,16 +185,16 @@ public final class Checkpointer {
    * writers at once are harmless.
    */
   private boolean isWriter(int shardId) {
-    Membership membership = cluster.state().getMembership();
+    Membership membership = log.getState().getMembership();
     List<Member> servers =
         membership.members().stream()
-            .filter(member -> cluster.peers().getServeProgress(member).hasShard(shardId))
+            .filter(member -> peers.getServeProgress(member).hasShard(shardId))
             .toList();
     List<Member> serversWithRoom =
         servers.stream()
-            .filter(member -> cluster.peers().getServeProgress(member).missingDiskBytes() == 0)
+            .filter(member -> peers.getServeProgress(member).missingDiskBytes() == 0)
             .toList();
     List<Member> writers = serversWithRoom.isEmpty() ? servers : serversWithRoom;
-    return !writers.isEmpty() && writers.get(shardId % writers.size()).equals(cluster.self());
+    return !writers.isEmpty() && writers.get(shardId % writers.size()).equals(self);
   }
 }

@@ -1,6 +1,6 @@
 package io.snaproll.rollup.replica;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
 import io.snaproll.lake.Rebuild;
 import java.util.BitSet;
 import java.util.Map;
@@ -17,7 +17,7 @@ import java.util.function.Supplier;
  * RebuildWorker}, because the first can take hours. Thread-safe.
  */
 final class HoldRebuilder {
-  private final Cluster cluster;
+  private final LogFollower log;
   private final Supplier<BitSet> ownShardIds;
   private final RebuildWorker pastTagWorker;
   private final RebuildWorker repairWorker;
@@ -26,7 +26,7 @@ final class HoldRebuilder {
   /** {@code ownShardIds} returns a new set of the shards whose checkpoints this node writes. */
   HoldRebuilder(ShardReplay.Context context, Supplier<BitSet> ownShardIds) {
     this.ownShardIds = ownShardIds;
-    cluster = context.cluster();
+    log = context.log();
     pastTagWorker = new RebuildWorker(context, "tag-rebuild", this::findPastTag);
     repairWorker = new RebuildWorker(context, "hold-repair", this::findRepair);
   }
@@ -38,7 +38,7 @@ final class HoldRebuilder {
 
   /** The caller repeats the request for as long as the checkpoint is missing. */
   void requestRepair(int shardId, long snapshotId) {
-    if (cluster.state().getRebuilds().findRebuild(snapshotId) == null
+    if (log.getState().getRebuilds().findRebuild(snapshotId) == null
         && requestedShardIds
             .computeIfAbsent(snapshotId, _ -> new ConcurrentSkipListSet<>())
             .add(shardId)) {
@@ -47,7 +47,7 @@ final class HoldRebuilder {
   }
 
   private Optional<RebuildWorker.Task> findPastTag() {
-    for (Rebuild rebuild : cluster.state().getRebuilds().listRebuilds()) {
+    for (Rebuild rebuild : log.getState().getRebuilds().listRebuilds()) {
       BitSet shardIds = new BitSet();
       ownShardIds.get().stream().filter(id -> !rebuild.hasShard(id)).forEach(shardIds::set);
       if (!shardIds.isEmpty()) {
@@ -59,9 +59,7 @@ final class HoldRebuilder {
 
   /** Includes this node's own shards, because a replay reads the changes of all of them anyway. */
   private Optional<RebuildWorker.Task> findRepair() {
-    requestedShardIds
-        .keySet()
-        .removeIf(id -> cluster.state().findQueryableCommitTime(id).isEmpty());
+    requestedShardIds.keySet().removeIf(id -> log.getState().findQueryableCommitTime(id).isEmpty());
     Map.Entry<Long, Set<Integer>> oldest = requestedShardIds.firstEntry();
     if (oldest == null) {
       return Optional.empty();

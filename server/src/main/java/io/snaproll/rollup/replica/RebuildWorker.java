@@ -1,6 +1,7 @@
 package io.snaproll.rollup.replica;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.Proposer;
 import io.snaproll.lake.Command;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.ShardLoader;
@@ -34,7 +35,9 @@ final class RebuildWorker {
   record Task(long snapshotId, BitSet shardIds, Runnable onCovered) {}
 
   private final ShardReplay.Context sharedContext;
-  private final Cluster cluster;
+  private final Environment environment;
+  private final LogFollower log;
+  private final Proposer proposer;
   private final CheckpointCatalog catalog;
   private final Supplier<Optional<Task>> tasks;
   private final Executor executor;
@@ -46,9 +49,10 @@ final class RebuildWorker {
   RebuildWorker(ShardReplay.Context context, String name, Supplier<Optional<Task>> tasks) {
     sharedContext = context;
     this.tasks = tasks;
-    cluster = context.cluster();
+    environment = context.environment();
+    log = context.log();
+    proposer = context.proposer();
     catalog = context.catalog();
-    Environment environment = cluster.environment();
     executor = environment.createBackgroundExecutor(name, 1);
     applier =
         new ParallelApplier(
@@ -58,7 +62,7 @@ final class RebuildWorker {
   }
 
   void start() {
-    cluster.environment().repeat(TICK_INTERVAL_MILLIS, executor, this::advance);
+    environment.repeat(TICK_INTERVAL_MILLIS, executor, this::advance);
   }
 
   /** Looks for a task now. Any thread may call. */
@@ -81,7 +85,7 @@ final class RebuildWorker {
     private final Task task;
     private final ShardReplay.Context context;
     private final SegmentCache.FileRetention fileRetention = catalog.getSegments().retainFiles();
-    private final long endMillis = cluster.environment().monotonicMillis() + STEP_DURATION_MILLIS;
+    private final long endMillis = environment.monotonicMillis() + STEP_DURATION_MILLIS;
     private long startId;
     private @Nullable ShardReplay replay;
 
@@ -124,11 +128,11 @@ final class RebuildWorker {
       boolean isDue =
           current.getSnapshotId() >= task.snapshotId()
               || (current.getSnapshotId() > startId
-                  && (cluster.environment().monotonicMillis() >= endMillis
+                  && (environment.monotonicMillis() >= endMillis
                       || current.getHeapBytes() > context.memory().getRebuildBytes()));
       if (isDue) {
         onReplaced(current, current.getShards());
-      } else if (cluster.state().findQueryableCommitTime(task.snapshotId()).isEmpty()) {
+      } else if (log.getState().findQueryableCommitTime(task.snapshotId()).isEmpty()) {
         onSuperseded(current);
       }
     }
@@ -170,7 +174,7 @@ final class RebuildWorker {
       try {
         context
             .createWriter(() -> false)
-            .writeChanges(shard, shard.snapshotId(), cluster.state().getRetention());
+            .writeChanges(shard, shard.snapshotId(), log.getState().getRetention());
         writtenIds.add(shard.shardId());
       } catch (IOException e) {
         failureLog.report("write a checkpoint for snapshot " + task.snapshotId(), e);
@@ -182,14 +186,12 @@ final class RebuildWorker {
       fileRetention.close();
       if (shardIds.isEmpty()) {
         step = null;
-      } else if (cluster.state().getRebuilds().findRebuild(task.snapshotId()) == null) {
+      } else if (log.getState().getRebuilds().findRebuild(task.snapshotId()) == null) {
         startNextStep();
       } else {
-        cluster
-            .proposer()
-            .propose(
-                new Command.ReportRebuild(task.snapshotId(), shardIds, reachedId),
-                _ -> executor.execute(this::startNextStep));
+        proposer.propose(
+            new Command.ReportRebuild(task.snapshotId(), shardIds, reachedId),
+            _ -> executor.execute(this::startNextStep));
       }
     }
 

@@ -1,6 +1,7 @@
 package io.snaproll.rollup.replica;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.Peers;
 import io.snaproll.lake.Erasures;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.maintenance.GarbageSource;
@@ -18,27 +19,29 @@ public final class RestoreGrace implements GarbageSource {
   /** Bounds the garbage while a restore never ends: 30 minutes at the default interval. */
   private static final int MAX_POSTPONED_COUNT = 180;
 
-  private final Cluster cluster;
+  private final LogFollower log;
+  private final Peers peers;
   private final GarbageSource source;
   private int postponedCount;
   private int replayAllowanceCount;
 
-  public RestoreGrace(Cluster cluster, GarbageSource source) {
-    this.cluster = cluster;
+  public RestoreGrace(LogFollower log, Peers peers, GarbageSource source) {
+    this.log = log;
+    this.peers = peers;
     this.source = source;
   }
 
   @Override
   public List<String> listGarbage() throws IOException {
     boolean isLoading =
-        cluster.state().getMembership().listMembers(Member.Role.SERVE).stream()
-            .anyMatch(cluster.peers()::isLoadingShards);
+        log.getState().getMembership().listMembers(Member.Role.SERVE).stream()
+            .anyMatch(peers::isLoadingShards);
     boolean isNeeded = isLoading || replayAllowanceCount > 0;
     postponedCount = isNeeded ? postponedCount + 1 : 0;
     boolean postpones =
         isNeeded
             && postponedCount <= MAX_POSTPONED_COUNT
-            && cluster.state().getErasures().phase() == Erasures.Phase.COMPLETE;
+            && log.getState().getErasures().phase() == Erasures.Phase.COMPLETE;
     replayAllowanceCount = postpones ? replayAllowanceCount + (isLoading ? 1 : -1) : 0;
     return postpones ? List.of() : source.listGarbage();
   }

@@ -1,6 +1,5 @@
 package io.snaproll.rollup.replica;
 
-import io.snaproll.cluster.Cluster;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.rollup.Shard;
@@ -100,8 +99,13 @@ public final class SegmentPrefetcher {
 
   private void deleteReplacedFiles() {
     long cutoffMillis = environment.monotonicMillis() - REPLACED_IDLE_MILLIS;
-    Cluster cluster = replicator.getContext().cluster();
-    BitSet ownedShardIds = cluster.state().getMembership().getShardIds(cluster.self().nodeId());
+    BitSet ownedShardIds =
+        replicator
+            .getContext()
+            .log()
+            .getState()
+            .getMembership()
+            .getShardIds(replicator.getContext().self().nodeId());
     for (Checkpoint newest : checkpoints.listNewestKnown()) {
       if (newest.segments().stream().allMatch(segments::isComplete)) {
         fetchedChains.replace(newest.shardId(), newest.segments());
@@ -179,7 +183,7 @@ public final class SegmentPrefetcher {
 
   /** A mapped shard keeps its files, with the views that were dropped before an erasure. */
   private boolean mayHaveErasedValues(Shard shard) {
-    SchemaCatalog catalog = replicator.getContext().cluster().lake().catalog();
+    SchemaCatalog catalog = replicator.getContext().lake().catalog();
     long startId = catalog.getErasures().startSnapshotId();
     return shard.listSegments().stream()
         .map(Segment::reference)

@@ -68,8 +68,8 @@ final class ShardEvictor {
   private volatile boolean hasLostSegment;
 
   ShardEvictor(ShardReplay.Context context, List<Shard> shards, Runnable wakeReplay) {
-    environment = context.cluster().environment();
-    retentions = () -> context.cluster().state().getRetention();
+    environment = context.environment();
+    retentions = () -> context.log().getState().getRetention();
     schemas = context::getSchema;
     catalog = context.catalog();
     writer = context.createWriter(() -> closed);

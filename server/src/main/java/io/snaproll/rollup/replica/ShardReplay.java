@@ -1,13 +1,21 @@
 package io.snaproll.rollup.replica;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.OwnMembership;
+import io.snaproll.cluster.Peers;
+import io.snaproll.cluster.Proposer;
+import io.snaproll.cluster.StableSnapshots;
+import io.snaproll.cluster.Transport;
 import io.snaproll.common.CorruptDataException;
+import io.snaproll.lake.Lake;
+import io.snaproll.lake.Member;
 import io.snaproll.lake.Restoration;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.rollup.ApplyThreads;
 import io.snaproll.rollup.CombinedTotals;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SliceIndex;
+import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.Trigger;
 import io.snaproll.schema.Schema;
 import java.io.IOException;
@@ -57,22 +65,67 @@ public final class ShardReplay {
    * @param targetId the snapshot at which a replay stops, and whose views it has
    */
   public record Context(
-      Cluster cluster,
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Proposer proposer,
+      Transport transport,
+      Peers peers,
+      Member self,
+      OwnMembership ownMembership,
+      StableSnapshots stableSnapshots,
       ChangeFeed feed,
       CheckpointCatalog catalog,
       RollupMemory memory,
       long targetId) {
     public Context(
-        Cluster cluster, ChangeFeed feed, CheckpointCatalog catalog, RollupMemory memory) {
-      this(cluster, feed, catalog, memory, ChangeFeed.END_OF_LOG);
+        Environment environment,
+        Lake lake,
+        LogFollower log,
+        Proposer proposer,
+        Transport transport,
+        Peers peers,
+        Member self,
+        OwnMembership ownMembership,
+        StableSnapshots stableSnapshots,
+        ChangeFeed feed,
+        CheckpointCatalog catalog,
+        RollupMemory memory) {
+      this(
+          environment,
+          lake,
+          log,
+          proposer,
+          transport,
+          peers,
+          self,
+          ownMembership,
+          stableSnapshots,
+          feed,
+          catalog,
+          memory,
+          ChangeFeed.END_OF_LOG);
     }
 
     Context withTarget(long snapshotId) {
-      return new Context(cluster, feed, catalog, memory, snapshotId);
+      return new Context(
+          environment,
+          lake,
+          log,
+          proposer,
+          transport,
+          peers,
+          self,
+          ownMembership,
+          stableSnapshots,
+          feed,
+          catalog,
+          memory,
+          snapshotId);
     }
 
     Schema getSchema() {
-      return cluster.lake().catalog().getVersions().findSchema(targetId);
+      return lake.catalog().getVersions().findSchema(targetId);
     }
 
     CheckpointWriter createWriter(BooleanSupplier isCancelled) {
@@ -81,7 +134,9 @@ public final class ShardReplay {
   }
 
   private final Context context;
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
   private final CheckpointCatalog catalog;
   private final List<Shard> shards;
   private final @Nullable Shard[] shardsById;
@@ -117,7 +172,9 @@ public final class ShardReplay {
       @Nullable ParallelApplier parallelApplier,
       Listener listener) {
     this.context = context;
-    cluster = context.cluster();
+    environment = context.environment();
+    lake = context.lake();
+    log = context.log();
     catalog = context.catalog();
     this.shards = List.copyOf(shards);
     this.executor = executor;
@@ -209,7 +266,7 @@ public final class ShardReplay {
       return;
     }
     List<ChangeFeed.Chunks> batch =
-        cluster.lake().config().findLoss(snapshotId + 1) != null
+        lake.config().findLoss(snapshotId + 1) != null
             ? skipLostIds()
             : pollBatch(parallelApplier == null ? 1 : MAX_PARALLEL_BATCH_SIZE);
     updateSchema();
@@ -241,7 +298,7 @@ public final class ShardReplay {
   }
 
   private @Nullable Shard[] indexShards(List<Shard> selected) {
-    @Nullable Shard[] indexed = new Shard[cluster.lake().config().shardCount()];
+    @Nullable Shard[] indexed = new Shard[lake.config().shardCount()];
     selected.forEach(shard -> indexed[shard.shardId()] = shard);
     return indexed;
   }
@@ -268,9 +325,8 @@ public final class ShardReplay {
     List<ChangeFeed.Chunks> batch = new ArrayList<>();
     hasChanges = subscription.canPoll();
     // The local log tells which snapshots are held, so the shards never run ahead of it.
-    long snapshotCount =
-        Math.min(cluster.state().getLatest().id(), context.targetId()) - snapshotId;
-    for (Restoration restoration : cluster.lake().config().restorations()) {
+    long snapshotCount = Math.min(log.getState().getLatest().id(), context.targetId()) - snapshotId;
+    for (Restoration restoration : lake.config().restorations()) {
       if (restoration.backupSnapshotId() > snapshotId) {
         snapshotCount = Math.min(snapshotCount, restoration.backupSnapshotId() - snapshotId);
       }
@@ -319,7 +375,7 @@ public final class ShardReplay {
   private void startSpill() {
     hasStagedChanges = false;
     snapshotId = shards.stream().mapToLong(Shard::snapshotId).min().orElseThrow();
-    long targetId = cluster.lake().config().findSuccessorId(snapshotId + 1) - 1;
+    long targetId = lake.config().findSuccessorId(snapshotId + 1) - 1;
     LOG.atInfo()
         .addKeyValue("snapshot_id", targetId)
         .log(
@@ -349,7 +405,7 @@ public final class ShardReplay {
     replacements.removeIf(shard -> shard.snapshotId() == snapshotId);
     for (SnapshotSpill spill : spills) {
       if (spill.getFailure() != null) {
-        context.cluster().environment().recordJobFailure();
+        context.environment().recordJobFailure();
         LOG.atWarn()
             .addKeyValue("snapshot_id", snapshotId + 1)
             .addKeyValue("error", spill.getFailure())
@@ -357,9 +413,7 @@ public final class ShardReplay {
         if (spill.getFailure() instanceof CorruptDataException && tryRestoreAgain()) {
           return;
         }
-        cluster
-            .environment()
-            .schedule(SPILL_RETRY_DELAY_MILLIS, executor, () -> replaceShards(shards));
+        environment.schedule(SPILL_RETRY_DELAY_MILLIS, executor, () -> replaceShards(shards));
         return;
       }
       replacements.addAll(spill.getNewShards());
@@ -392,7 +446,7 @@ public final class ShardReplay {
   }
 
   private void checkGap() {
-    if (!subscription.hasGap() || cluster.environment().monotonicMillis() < nextGapCheckMillis) {
+    if (!subscription.hasGap() || environment.monotonicMillis() < nextGapCheckMillis) {
       return;
     }
     nextGapCheckMillis = Long.MAX_VALUE;
@@ -402,22 +456,18 @@ public final class ShardReplay {
           try {
             catalog.getCheckpoints().listAllShards();
             // A stale log would hide the later checkpoints, and a live bucket would rewind in vain.
-            cluster
-                .log()
-                .sync(
-                    isCurrent -> {
-                      if (isCurrent) {
-                        executor.execute(() -> resolveGap(gapSnapshotId));
-                      }
-                    });
+            log.sync(
+                isCurrent -> {
+                  if (isCurrent) {
+                    executor.execute(() -> resolveGap(gapSnapshotId));
+                  }
+                });
           } catch (IOException e) {
-            context.cluster().environment().recordJobFailure();
+            context.environment().recordJobFailure();
             LOG.atWarn().addKeyValue("error", e).log("Cannot list the shard checkpoints");
           }
           executor.execute(
-              () ->
-                  nextGapCheckMillis =
-                      cluster.environment().monotonicMillis() + GAP_CHECK_INTERVAL_MILLIS);
+              () -> nextGapCheckMillis = environment.monotonicMillis() + GAP_CHECK_INTERVAL_MILLIS);
         });
   }
 

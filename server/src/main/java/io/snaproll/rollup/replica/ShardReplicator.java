@@ -1,8 +1,14 @@
 package io.snaproll.rollup.replica;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.OwnMembership;
+import io.snaproll.cluster.Peers;
 import io.snaproll.cluster.Peers.ServeProgress;
 import io.snaproll.cluster.PipelineProgress;
+import io.snaproll.cluster.StableSnapshots;
+import io.snaproll.cluster.Transport;
+import io.snaproll.lake.Lake;
+import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.merge.ChangeFeed;
@@ -39,7 +45,14 @@ public final class ShardReplicator implements ShardReplay.Listener {
   private static final long TAKEOVER_DELAY_MILLIS = 2_000;
 
   private final ShardReplay.Context context;
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Transport transport;
+  private final Peers peers;
+  private final Member self;
+  private final OwnMembership ownMembership;
+  private final StableSnapshots stableSnapshots;
   private final Executor executor;
   private final DiskReserve diskReserve;
   private final PipelineProgress pipeline;
@@ -72,26 +85,31 @@ public final class ShardReplicator implements ShardReplay.Listener {
   public ShardReplicator(ShardReplay.Context context, DiskReserve diskReserve) {
     this.diskReserve = diskReserve;
     this.context = context;
-    cluster = context.cluster();
-    Environment environment = cluster.environment();
+    environment = context.environment();
+    lake = context.lake();
+    log = context.log();
+    transport = context.transport();
+    peers = context.peers();
+    self = context.self();
+    ownMembership = context.ownMembership();
+    stableSnapshots = context.stableSnapshots();
     executor = environment.createExecutor("apply", 1);
     backgroundRestorer =
         new ShardRestorer(context, this::canPublish, environment::createBackgroundExecutor);
     foregroundRestorer = new ShardRestorer(context, this::canPublish, environment::createExecutor);
-    pipeline = new PipelineProgress(cluster.lake(), cluster::state, cluster.peers());
+    pipeline = new PipelineProgress(lake, log::getState, peers);
     startMillis = environment.monotonicMillis();
     lastRestoreMillis = startMillis;
     waiters = new SnapshotWaiters();
-    sliceReplicator = new SliceReplicator(cluster, context.memory(), executor);
+    sliceReplicator =
+        new SliceReplicator(environment, lake, log, transport, peers, context.memory(), executor);
     slices = sliceReplicator.getSlices();
   }
 
   public void start() {
-    new SliceServer(
-            cluster.environment(), cluster.transport(), cluster.lake()::schema, this::getServed)
-        .start(waiters);
-    cluster.log().addListener(this::handleLogEntry);
-    cluster.environment().repeat(RECONCILE_INTERVAL_MILLIS, executor, this::reconcile);
+    new SliceServer(environment, transport, lake::schema, this::getServed).start(waiters);
+    log.addListener(this::handleLogEntry);
+    environment.repeat(RECONCILE_INTERVAL_MILLIS, executor, this::reconcile);
   }
 
   ShardReplay.Context getContext() {
@@ -124,7 +142,7 @@ public final class ShardReplicator implements ShardReplay.Listener {
   public void onProgress(ShardReplay current) {
     long snapshotId = current.getSnapshotId();
     if (snapshotId >= served.snapshotId() + (replayPublished ? 1 : 0)) {
-      Snapshot snapshot = cluster.state().findSnapshot(snapshotId);
+      Snapshot snapshot = log.getState().findSnapshot(snapshotId);
       if (snapshot != null) {
         replayPublished = true;
         publish(current.toServedShards(slices.getIndex(), snapshot.commitTimeMillis()));
@@ -134,7 +152,7 @@ public final class ShardReplicator implements ShardReplay.Listener {
 
   @Override
   public void onChunks(long snapshotId, ChangeFeed.Chunks chunks) {
-    slices.removeDroppedViews(cluster.lake().schema());
+    slices.removeDroppedViews(lake.schema());
     slices.addChunks(snapshotId, chunks.changes(), chunks.endsSnapshot());
   }
 
@@ -158,14 +176,14 @@ public final class ShardReplicator implements ShardReplay.Listener {
       return snapshotId >= servedId;
     }
     return isCurrent(snapshotId)
-        || (cluster.environment().monotonicMillis() - startMillis >= DISCOVERY_MILLIS
+        || (environment.monotonicMillis() - startMillis >= DISCOVERY_MILLIS
             && restore.areShardsLevel()
-            && snapshotId >= cluster.state().getOldestRetainedSnapshotId()
+            && snapshotId >= log.getState().getOldestRetainedSnapshotId()
             && snapshotId >= pipeline.findServedSnapshotId(ServeProgress::hasCaughtUp));
   }
 
   private boolean isCurrent(long snapshotId) {
-    return cluster.log().wasNewestWithin(snapshotId, CAUGHT_UP_STALENESS_MILLIS);
+    return log.wasNewestWithin(snapshotId, CAUGHT_UP_STALENESS_MILLIS);
   }
 
   private void handleLogEntry() {
@@ -190,16 +208,16 @@ public final class ShardReplicator implements ShardReplay.Listener {
   }
 
   private void reconcile() {
-    Membership membership = cluster.state().getMembership();
+    Membership membership = log.getState().getMembership();
     peersReadShardsHere = membership.hasPartitionedShards();
-    BitSet assignedIds = membership.getShardIds(cluster.self().nodeId());
+    BitSet assignedIds = membership.getShardIds(self.nodeId());
     Map<Integer, Shard> shards = getShardsById();
-    if (cluster.isMember()
-        && !cluster.isDrained()
+    if (ownMembership.isMember()
+        && !ownMembership.isDrained()
         && shards.keySet().removeIf(id -> !assignedIds.get(id) && isHandedOver(id, membership))) {
       replaceShards(shards.values());
     }
-    BitSet missingIds = membership.getShardIds(cluster.self().nodeId());
+    BitSet missingIds = membership.getShardIds(self.nodeId());
     shards.keySet().forEach(missingIds::clear);
     missingIds.or(repairShardIds);
     if (!restoring && !missingIds.isEmpty()) {
@@ -217,7 +235,7 @@ public final class ShardReplicator implements ShardReplay.Listener {
     sliceReplicator.reconcile(served.shardIds());
     served = served.withSlices(slices.getIndex());
     reportProgress();
-    waiters.expire(cluster.environment().monotonicMillis());
+    waiters.expire(environment.monotonicMillis());
     wake();
   }
 
@@ -226,17 +244,17 @@ public final class ShardReplicator implements ShardReplay.Listener {
    * then serves the other shards too, and adds them in batches that its {@link DiskReserve} covers.
    */
   private void restoreUnreachableShards(Membership membership, int assignedCount) {
-    if (cluster.isMember()
-        || !cluster.isActingMember()
+    if (ownMembership.isMember()
+        || !ownMembership.isActingMember()
         || diskReserve.getMissingBytes() > 0
-        || cluster.environment().monotonicMillis() - lastRestoreMillis < TAKEOVER_DELAY_MILLIS) {
+        || environment.monotonicMillis() - lastRestoreMillis < TAKEOVER_DELAY_MILLIS) {
       return;
     }
     BitSet reachableIds = new BitSet();
     getShardsById().keySet().forEach(reachableIds::set);
     membership.members().stream()
-        .map(cluster.peers()::resolveProcess)
-        .map(cluster.peers()::getServeProgress)
+        .map(peers::resolveProcess)
+        .map(peers::getServeProgress)
         .forEach(progress -> reachableIds.or(BitSet.valueOf(progress.shardIds())));
     BitSet shardIds = new BitSet();
     IntStream.range(0, membership.shardOwners().size())
@@ -279,13 +297,13 @@ public final class ShardReplicator implements ShardReplay.Listener {
     List<String> ownerIds = membership.shardOwners().get(shardId);
     return membership.members().stream()
         .filter(member -> ownerIds.contains(member.nodeId()))
-        .map(cluster.peers()::getServeProgress)
+        .map(peers::getServeProgress)
         .allMatch(progress -> progress.hasShard(shardId) && progress.hasCaughtUp());
   }
 
   private void adopt(List<Shard> restored) {
     restoring = false;
-    lastRestoreMillis = cluster.environment().monotonicMillis();
+    lastRestoreMillis = environment.monotonicMillis();
     restored.forEach(shard -> uncopiedShardIds.clear(shard.shardId()));
     uncopiedShardIds.or(foregroundRestorer.takeDeferredIds());
     uncopiedShardIds.or(backgroundRestorer.takeDeferredIds());
@@ -329,27 +347,22 @@ public final class ShardReplicator implements ShardReplay.Listener {
     if (servedId < 0 && (restoring || replay != null)) {
       catchUpId = foregroundRestorer.getReplayedSnapshotId();
     }
-    cluster
-        .peers()
-        .setServeProgress(
-            new ServeProgress(
-                served.shardIds().toLongArray(),
-                servedId,
-                diskReserve.getMissingBytes(),
-                catchUpId));
+    peers.setServeProgress(
+        new ServeProgress(
+            served.shardIds().toLongArray(), servedId, diskReserve.getMissingBytes(), catchUpId));
   }
 
   private void publish(ServedShards updated) {
-    cluster.stableSnapshots().recordPublication(updated.snapshotId(), updated.commitTimeMillis());
+    stableSnapshots.recordPublication(updated.snapshotId(), updated.commitTimeMillis());
     served = updated;
     reportProgress();
     waiters.advance(updated.snapshotId());
-    long nowMillis = cluster.environment().monotonicMillis();
+    long nowMillis = environment.monotonicMillis();
     if (peersReadShardsHere && nowMillis >= nextAnnounceMillis) {
       // An announcement is a message to every member, so this allows 1,000 a second.
-      int memberCount = cluster.state().getMembership().members().size();
+      int memberCount = log.getState().getMembership().members().size();
       nextAnnounceMillis = nowMillis + Math.max(MIN_ANNOUNCE_INTERVAL_MILLIS, memberCount);
-      cluster.peers().announce();
+      peers.announce();
     }
   }
 }

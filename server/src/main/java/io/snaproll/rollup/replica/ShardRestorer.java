@@ -1,9 +1,11 @@
 package io.snaproll.rollup.replica;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.Peers;
+import io.snaproll.lake.Lake;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.ShardLoader;
 import io.snaproll.rollup.segment.Segment;
+import io.snaproll.runtime.Environment;
 import io.snaproll.schema.Schema;
 import java.io.IOException;
 import java.util.BitSet;
@@ -35,7 +37,9 @@ final class ShardRestorer {
   }
 
   private final ShardReplay.Context context;
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final Peers peers;
   private final Predicate<ShardReplay> canHandOver;
   private final Executor executor;
   private final ParallelApplier parallelApplier;
@@ -49,11 +53,12 @@ final class ShardRestorer {
       BiFunction<String, Integer, Executor> executorFactory) {
     this.context = context;
     this.canHandOver = canHandOver;
-    cluster = context.cluster();
+    environment = context.environment();
+    lake = context.lake();
+    peers = context.peers();
     executor = executorFactory.apply("restore", 1);
     parallelApplier =
-        new ParallelApplier(
-            "restore-apply", cluster.environment().processorCount(), executorFactory);
+        new ParallelApplier("restore-apply", environment.processorCount(), executorFactory);
   }
 
   /** Hands over the replayed shards, or none if the restore failed and should be repeated. */
@@ -66,7 +71,7 @@ final class ShardRestorer {
             context.memory().computeFreeBytes() / shardIds.cardinality());
     CheckpointCatalog catalog = context.catalog();
     replayedSnapshotId = -1;
-    cluster.peers().setLoadingShards(true);
+    peers.setLoadingShards(true);
     catalog.executeIo(
         () -> {
           try {
@@ -77,12 +82,12 @@ final class ShardRestorer {
                 mode == Mode.FINISH_COPY ? executor : catalog::executeIo,
                 (checkpoint, segments) -> loadShard(checkpoint, segments, mode, shareBytes),
                 shards -> {
-                  cluster.peers().setLoadingShards(false);
+                  peers.setLoadingShards(false);
                   executor.execute(() -> replay(shards, mode, callback));
                 });
           } catch (IOException e) {
-            cluster.peers().setLoadingShards(false);
-            cluster.environment().recordJobFailure();
+            peers.setLoadingShards(false);
+            environment.recordJobFailure();
             LOG.atWarn().addKeyValue("error", e).log("Cannot list the shard checkpoints");
             callback.accept(List.of());
           }
@@ -106,7 +111,7 @@ final class ShardRestorer {
 
   private Shard loadShard(Checkpoint checkpoint, List<Segment> segments, Mode mode, long shareBytes)
       throws IOException {
-    Schema schema = cluster.lake().schema();
+    Schema schema = lake.schema();
     long copiedBytes = mode == Mode.DEFER_COPY ? shareBytes / EAGER_COPY_DIVISOR : shareBytes;
     BitSet tableIds = ShardLoader.selectCopiedTables(schema, segments, shareBytes);
     if (!tableIds.equals(ShardLoader.selectCopiedTables(schema, segments, copiedBytes))) {

@@ -1,12 +1,16 @@
 package io.snaproll.rollup.replica;
 
-import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.Peers;
+import io.snaproll.cluster.Transport;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.rollup.Slice;
 import io.snaproll.rollup.SliceSet;
 import io.snaproll.rollup.replica.SliceDemand.Candidate;
 import io.snaproll.rollup.replica.SliceServer.FetchSlice;
 import io.snaproll.rollup.replica.SliceServer.SliceFetched;
+import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.MemoryAccount;
 import io.snaproll.schema.Schema;
 import java.util.ArrayList;
@@ -48,7 +52,11 @@ final class SliceReplicator {
   /** A slice with a copy of its count, which readers change. */
   private record Resident(Slice slice, long readCount) {}
 
-  private final Cluster cluster;
+  private final Environment environment;
+  private final Lake lake;
+  private final LogFollower log;
+  private final Transport transport;
+  private final Peers peers;
   private final SliceDemand demand = new SliceDemand();
   private final SliceSet slices;
   private final long targetBytes;
@@ -59,15 +67,26 @@ final class SliceReplicator {
   private long nextSelectionMillis = Long.MIN_VALUE;
   private long nextDecayMillis = Long.MIN_VALUE;
 
-  SliceReplicator(Cluster cluster, RollupMemory memory, Executor executor) {
-    this.cluster = cluster;
+  SliceReplicator(
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      Transport transport,
+      Peers peers,
+      RollupMemory memory,
+      Executor executor) {
+    this.environment = environment;
+    this.lake = lake;
+    this.log = log;
+    this.transport = transport;
+    this.peers = peers;
     // A node that needs slices has no combined totals.
     long maxBytes = memory.getCombinedTotalsBytes();
     slices = new SliceSet(maxBytes, key -> delayRetry(key, OVERSIZE_BACKOFF_MILLIS));
     targetBytes = maxBytes / 100 * TARGET_SIZE_PERCENT;
     evictionBytes = maxBytes / 100 * EVICTION_SIZE_PERCENT;
     reservation = memory.openReservation();
-    cluster.transport().register(SliceFetched.class, executor, (_, reply) -> addBasePart(reply));
+    transport.register(SliceFetched.class, executor, (_, reply) -> addBasePart(reply));
   }
 
   SliceDemand getDemand() {
@@ -81,7 +100,7 @@ final class SliceReplicator {
   /** Activates, removes and requests slices, for a node that serves {@code localShardIds}. */
   void reconcile(BitSet localShardIds) {
     slices.activateSlices();
-    long nowMillis = cluster.environment().monotonicMillis();
+    long nowMillis = environment.monotonicMillis();
     if (nowMillis < nextSelectionMillis) {
       return;
     }
@@ -92,7 +111,7 @@ final class SliceReplicator {
         abandonLoad(fetch.slice(), FAILURE_BACKOFF_MILLIS);
       }
     }
-    Schema schema = cluster.lake().schema();
+    Schema schema = lake.schema();
     if (nowMillis >= nextDecayMillis) {
       nextDecayMillis = nowMillis + DECAY_INTERVAL_MILLIS;
       demand.halveCounts();
@@ -112,7 +131,7 @@ final class SliceReplicator {
 
   /** A node without shards has no feed. */
   private boolean isNeeded(Slice.Key key, Schema schema, BitSet localShardIds) {
-    BitSet remoteIds = key.computeShardIds(cluster.lake().config().shardCount());
+    BitSet remoteIds = key.computeShardIds(lake.config().shardCount());
     remoteIds.andNot(localShardIds);
     return !localShardIds.isEmpty()
         && !remoteIds.isEmpty()
@@ -164,26 +183,26 @@ final class SliceReplicator {
     slice.getReadCount().set(candidate.readCount());
     demand.removeKey(key);
     int maxBytes = (int) Math.min(MAX_BASE_PART_BYTES, slices.getMaxSliceBytes() / 4);
-    Fetch fetch = new Fetch(slice, cluster.environment().monotonicMillis() + FETCH_TIMEOUT_MILLIS);
+    Fetch fetch = new Fetch(slice, environment.monotonicMillis() + FETCH_TIMEOUT_MILLIS);
     shardIdsByOwner.forEach(
         (owner, shardIds) -> {
           // Random, so that a reply to an earlier process at this address matches no fetch.
-          long requestId = cluster.environment().nextRandomLong();
+          long requestId = environment.nextRandomLong();
           fetchesById.put(requestId, fetch);
           FetchSlice request =
               FetchSlice.create(requestId, key, shardIds, slices.getSnapshotId(), maxBytes);
-          cluster.transport().send(owner, request);
+          transport.send(owner, request);
         });
   }
 
   /** Assigns each shard of {@code key} to a node, or returns nothing if one is not served. */
   private Map<Member, BitSet> chooseOwners(Slice.Key key) {
-    List<Member> members = new ArrayList<>(cluster.state().getMembership().members());
-    Collections.rotate(members, (int) cluster.environment().nextRandomLong());
-    BitSet remainingIds = key.computeShardIds(cluster.lake().config().shardCount());
+    List<Member> members = new ArrayList<>(log.getState().getMembership().members());
+    Collections.rotate(members, (int) environment.nextRandomLong());
+    BitSet remainingIds = key.computeShardIds(lake.config().shardCount());
     Map<Member, BitSet> shardIdsByOwner = new LinkedHashMap<>();
     for (Member member : members) {
-      BitSet shardIds = BitSet.valueOf(cluster.peers().getServeProgress(member).shardIds());
+      BitSet shardIds = BitSet.valueOf(peers.getServeProgress(member).shardIds());
       shardIds.and(remainingIds);
       if (!shardIds.isEmpty()) {
         shardIdsByOwner.put(member, shardIds);
@@ -213,6 +232,6 @@ final class SliceReplicator {
   }
 
   private void delayRetry(Slice.Key key, long backoffMillis) {
-    retryMillisByKey.put(key, cluster.environment().monotonicMillis() + backoffMillis);
+    retryMillisByKey.put(key, environment.monotonicMillis() + backoffMillis);
   }
 }

@@ -74,13 +74,12 @@ final class SnapshotSpill {
     schema = context.getSchema();
     writer = context.createWriter(() -> cancelled);
     this.shards = shards;
-    changesByShardId = new SpilledChanges[context.cluster().lake().config().shardCount()];
+    changesByShardId = new SpilledChanges[context.lake().config().shardCount()];
     int frameBytes =
         Math.clamp(
             maxAppliedBytes / Math.max(FRAME_EXPANSION, 4L * shards.size()), 1, MAX_FRAME_BYTES);
     for (Shard shard : shards) {
-      Path path =
-          catalog.getSegments().getScratchPath(context.cluster().environment().nextRandomLong());
+      Path path = catalog.getSegments().getScratchPath(context.environment().nextRandomLong());
       changesByShardId[shard.shardId()] = new SpilledChanges(path, frameBytes);
     }
   }
@@ -163,7 +162,7 @@ final class SnapshotSpill {
     while (runs.size() > 1) {
       mergeLastRuns(previous.shardId(), runs);
     }
-    Retention retention = context.cluster().state().getRetention();
+    Retention retention = context.log().getState().getRetention();
     Checkpoint checkpoint =
         writer.writeSuccessor(previous, previousId, snapshotId, listSegments(runs), retention);
     // The previous shard may have been replayed for a held snapshot that the lake has lost.

@@ -19,7 +19,11 @@ public final class ErasureRequests {
         .syncOrFail()
         .thenCompose(
             _ ->
-                new ErasureEndpoints(cluster, CompletableFuture::completedFuture)
+                new ErasureEndpoints(
+                        cluster.lake(),
+                        cluster.log(),
+                        cluster.proposer(),
+                        CompletableFuture::completedFuture)
                     .startErasure(request))
         .thenAccept(_ -> {});
   }

@@ -75,7 +75,16 @@ class LongReadTest {
   void aStatementOverHttpKeepsItsSnapshotBetweenItsViews() throws Exception {
     ApiRequest request = createRequest("{\"query\":\"" + SQL + "\"}");
 
-    ApiResponse response = runWithExpiries(new SqlEndpoint(sql, cluster).postSql(request));
+    ApiResponse response =
+        runWithExpiries(
+            new SqlEndpoint(
+                    sql,
+                    cluster.environment(),
+                    cluster.lake(),
+                    cluster.log(),
+                    cluster.proposer(),
+                    cluster.peers())
+                .postSql(request));
 
     assertThat(readBody(response)).contains("\"rows\":[[1,3]]");
     waitUntilCallerHasNoPin();
@@ -103,7 +112,13 @@ class LongReadTest {
         new RequestContext(
             cluster.environment(), new MemoryAccount(16 << 20), MemoryPool.QUERIES, "test");
     CompletableFuture<ApiResponse> response =
-        new QueryEndpoints(node.getNode())
+        new QueryEndpoints(
+                node.getNode(),
+                node.getNode().getCluster().environment(),
+                node.getNode().getCluster().lake(),
+                node.getNode().getCluster().log(),
+                node.getNode().getCluster().proposer(),
+                node.getNode().getCluster().peers())
             .getRollup(createRequest(""), "totals?format=csv&order_by=-row_count");
 
     // These steps split the export and read its first partition.

@@ -59,7 +59,15 @@ class RequestPinTest {
             0, OptionalLong.of(snapshotId), Optional.empty(), OptionalLong.empty(), false);
 
     CompletableFuture<Boolean> read =
-        new RequestPin(cluster, Caller.LOCAL, options, executor)
+        new RequestPin(
+                cluster.environment(),
+                cluster.lake(),
+                cluster.log(),
+                cluster.proposer(),
+                cluster.peers(),
+                Caller.LOCAL,
+                options,
+                executor)
             .runRead(
                 listener -> {
                   executor.execute(() -> listener.accept(snapshotId));

@@ -43,8 +43,9 @@ class IcebergPublisherTest {
           new Cluster(
               addClockOffset(environment), new LocalTransport.Network().connect(self), lake, self);
       cluster.start();
-      waitUntil(cluster::isMember, TIMEOUT);
-      IcebergPublisher publisher = new IcebergPublisher(cluster);
+      waitUntil(cluster.ownMembership()::isMember, TIMEOUT);
+      IcebergPublisher publisher =
+          new IcebergPublisher(cluster.environment(), cluster.lake(), cluster.log());
 
       for (int version = 1; version <= 10; version++) {
         if (version == 10) {

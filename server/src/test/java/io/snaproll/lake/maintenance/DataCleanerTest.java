@@ -115,12 +115,15 @@ class DataCleanerTest {
   /** New instances have no memory of earlier runs, as after a restart of every node. */
   private List<String> runNewJobsAndListSmallFiles() throws IOException {
     commit(node, new Command.DeleteTag("advance"));
-    new BoundaryRaiser(node, () -> Long.MAX_VALUE).run().join();
+    new BoundaryRaiser(
+            node.environment(), node.lake(), node.log(), node.proposer(), () -> Long.MAX_VALUE)
+        .run()
+        .join();
     return cleanAndListSmallFiles();
   }
 
   private List<String> cleanAndListSmallFiles() throws IOException {
-    new DataCleaner(node, deletePool).run().join();
+    new DataCleaner(node.environment(), node.lake(), node.log(), deletePool).run().join();
     return lake.store().list(DataKeys.PREFIX).stream()
         .filter(key -> key.contains("/small/"))
         .toList();

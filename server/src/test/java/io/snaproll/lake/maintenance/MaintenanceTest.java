@@ -143,7 +143,7 @@ class MaintenanceTest {
     commitUntil(() -> store.get(file.key()) == null);
 
     Command command = new Command.CommitEvents(List.of(file), 1, List.of());
-    assertThat(Job.propose(node, baseSnapshotId, command).join())
+    assertThat(Job.propose(node.proposer(), baseSnapshotId, command).join())
         .isInstanceOfSatisfying(
             Outcome.Refused.class,
             refused -> assertThat(refused.code()).isEqualTo(ErrorCode.UNAVAILABLE));
@@ -251,7 +251,13 @@ class MaintenanceTest {
         new Command.MergePacks(MergedPackWriter.write(lake, sources, lastId, 0, () -> false)));
     commit(node, new Command.RaiseOrphanBoundary(lastId));
 
-    new DataCleaner(node, new StorePool(node.environment(), "delete")).run().join();
+    new DataCleaner(
+            node.environment(),
+            node.lake(),
+            node.log(),
+            new StorePool(node.environment(), "delete"))
+        .run()
+        .join();
 
     assertThat(store.list(DataKeys.PREFIX))
         .containsAll(sources.getFirst().listKeys())
@@ -324,8 +330,18 @@ class MaintenanceTest {
 
   @Test
   void burstPostponesPackingUntilItEndsOrItsEventsAreOld() throws Exception {
-    Packer packer = new Packer(node, Runnable::run, 1, 3_600_000);
-    Packer packerWithoutDelay = new Packer(node, Runnable::run, 1, 0);
+    Packer packer =
+        new Packer(
+            node.environment(),
+            node.lake(),
+            node.log(),
+            node.proposer(),
+            Runnable::run,
+            1,
+            3_600_000);
+    Packer packerWithoutDelay =
+        new Packer(
+            node.environment(), node.lake(), node.log(), node.proposer(), Runnable::run, 1, 0);
     EventFile missing = new EventFile(0, "data/samples/small/missing", 1_000_000_000, 1, 0, 1);
     commit(node, new Command.CommitEvents(List.of(missing), 1, List.of()));
     packer.run().join();
@@ -354,7 +370,7 @@ class MaintenanceTest {
     node = successor;
     interceptor = (_, _) -> {};
 
-    waitUntil(() -> node.isLeader() && holdsOnlyReferencedFiles(), TIMEOUT);
+    waitUntil(() -> node.ownMembership().isLeader() && holdsOnlyReferencedFiles(), TIMEOUT);
     assertEventsAreIntact(node.state());
   }
 

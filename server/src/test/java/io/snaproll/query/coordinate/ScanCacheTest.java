@@ -38,7 +38,19 @@ class ScanCacheTest {
     Member self = new Member("node", 1, "local", 0, List.of(Member.Role.SERVE));
     cluster = new Cluster(environment, new LocalTransport.Network().connect(self), lake, self);
     parser = new QueryParser(lake.schema());
-    cache = new ScanCache(cluster, 1 << 20);
+    cache =
+        new ScanCache(
+            cluster.environment(),
+            cluster.lake(),
+            cluster.log(),
+            new SnapshotSelector(
+                cluster.lake(),
+                cluster.log(),
+                cluster.peers(),
+                cluster.self(),
+                cluster.health(),
+                cluster.stableSnapshots()),
+            1 << 20);
     for (int i = 0; i < 3; i++) {
       appendEntry(0);
     }
@@ -61,7 +73,19 @@ class ScanCacheTest {
 
   @Test
   void keepsNoAnswerBeyondItsByteLimit() {
-    cache = new ScanCache(cluster, 100);
+    cache =
+        new ScanCache(
+            cluster.environment(),
+            cluster.lake(),
+            cluster.log(),
+            new SnapshotSelector(
+                cluster.lake(),
+                cluster.log(),
+                cluster.peers(),
+                cluster.self(),
+                cluster.health(),
+                cluster.stableSnapshots()),
+            100);
     var _ = read("v");
     completeRead(0, 2);
 

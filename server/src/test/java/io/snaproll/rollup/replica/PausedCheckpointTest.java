@@ -13,7 +13,7 @@ import io.snaproll.lake.Member;
 import io.snaproll.merge.index.MemoryKeyIndexFactory;
 import io.snaproll.node.MaintenanceSchedule;
 import io.snaproll.node.Node;
-import io.snaproll.query.coordinate.ServeService;
+import io.snaproll.query.coordinate.ShardLocator;
 import io.snaproll.rollup.ShardEncoder;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.MaintenancePauses;
@@ -95,7 +95,10 @@ class PausedCheckpointTest {
           () -> cluster.peers().getMergeProgress(cluster.self()).getSnapshotId(0) >= lastId,
           TIMEOUT);
       assertThat(getReservedBytes() - otherBytes).isGreaterThan(retainedBytes * 9 / 10);
-      assertThat(ServeService.getVisibleSnapshotId(cluster)).isLessThan(lastId);
+      assertThat(
+              new ShardLocator(cluster.lake(), cluster.log(), cluster.peers(), cluster.self())
+                  .getVisibleSnapshotId())
+          .isLessThan(lastId);
 
       resumed.complete(true);
       waitUntilVisible(lastId);
@@ -164,7 +167,12 @@ class PausedCheckpointTest {
   }
 
   private void waitUntilVisible(long snapshotId) throws Exception {
-    waitUntil(() -> ServeService.getVisibleSnapshotId(cluster) >= snapshotId, TIMEOUT);
+    waitUntil(
+        () ->
+            new ShardLocator(cluster.lake(), cluster.log(), cluster.peers(), cluster.self())
+                    .getVisibleSnapshotId()
+                >= snapshotId,
+        TIMEOUT);
   }
 
   private long getShardBytes() {
