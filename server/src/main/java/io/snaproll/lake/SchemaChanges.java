@@ -2,6 +2,7 @@ package io.snaproll.lake;
 
 import com.google.common.collect.Sets;
 import io.snaproll.common.ErrorCode;
+import io.snaproll.lake.migration.Level1Ddl;
 import io.snaproll.lake.migration.ListedSteps;
 import io.snaproll.schema.SchemaDefinition;
 import java.util.ArrayList;

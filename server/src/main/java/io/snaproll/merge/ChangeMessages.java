@@ -4,10 +4,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import io.snaproll.cluster.Message;
 import java.util.List;
 
-/**
- * The stream from a merge node or a relay to a subscription. A node drops a message whose name it
- * does not know, so these names differ from release 1's, whose changes had no chunks.
- */
+/** The stream from a merge node or a relay to a subscription. */
 final class ChangeMessages {
   private ChangeMessages() {}
 

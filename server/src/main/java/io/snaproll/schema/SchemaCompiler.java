@@ -1,6 +1,7 @@
 package io.snaproll.schema;
 
 import com.google.common.collect.Lists;
+import io.snaproll.schema.migration.Release1Statements;
 import io.snaproll.schema.syntax.Lexer;
 import io.snaproll.schema.syntax.StatementText;
 import io.snaproll.schema.syntax.SyntaxException;

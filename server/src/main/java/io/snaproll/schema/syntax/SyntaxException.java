@@ -5,7 +5,7 @@ public final class SyntaxException extends RuntimeException {
   private final String remainingSql;
 
   /** {@code remainingSql} starts at the token at which parsing has stopped. */
-  SyntaxException(String reason, String remainingSql) {
+  public SyntaxException(String reason, String remainingSql) {
     super(reason, null, false, false);
     this.remainingSql = remainingSql;
   }

@@ -65,10 +65,7 @@ final class SchemaCommand extends BaseCommand {
   }
 
   private void printGrants(String prefix, SchemaState schema) {
-    // A node of release 1 omits the field.
-    if (schema.sellerViews() != null) {
-      getOut().println(prefix + "views granted to sellers: " + schema.sellerViews());
-    }
+    getOut().println(prefix + "views granted to sellers: " + schema.sellerViews());
   }
 
   private void waitForBackfill(NodeClient client, ViewState created)

@@ -50,7 +50,7 @@ final class StatusCommand extends BaseCommand {
           nodeId);
     }
     SourceCommand.printSources(client, out);
-    for (JsonNode stop : client.fetchStoppedKafkaPartitions()) {
+    for (JsonNode stop : status.stoppedKafkaPartitions()) {
       out.printf(
           "warning: a Kafka partition is stopped at %s; the log of node %s has the error%n",
           stop.path("position"), stop.path("node_id").asString());

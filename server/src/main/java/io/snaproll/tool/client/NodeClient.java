@@ -61,6 +61,7 @@ public final class NodeClient {
       @Nullable Long visibleSnapshotId,
       List<Node> nodes,
       List<String> missingNodeIds,
+      List<JsonNode> stoppedKafkaPartitions,
       List<Shard> shards) {
     /** Returns the number of shards on the node that replied. */
     public long countOwnShards() {
@@ -83,7 +84,7 @@ public final class NodeClient {
   public record SchemaState(
       int version,
       List<ViewState> views,
-      @Nullable List<String> sellerViews,
+      List<String> sellerViews,
       List<Change> changes,
       List<String> warnings) {
     /** {@code schemaVersion} is the version that created the view. */
@@ -157,11 +158,6 @@ public final class NodeClient {
 
   public Status fetchStatus() throws IOException, InterruptedException {
     return callJson("GET", "/v1/status", Map.of(), Status.class);
-  }
-
-  /** Apart from {@link Status}, whose fields are all required, because release 3 lacks this one. */
-  public JsonNode fetchStoppedKafkaPartitions() throws IOException, InterruptedException {
-    return callJson("GET", "/v1/status", Map.of(), JsonNode.class).path("stopped_kafka_partitions");
   }
 
   /** Stores the outcome of a comparison in the cluster, for its status and metrics. */

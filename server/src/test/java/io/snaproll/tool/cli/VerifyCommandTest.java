@@ -182,7 +182,7 @@ final class VerifyCommandTest {
     {"lake_id":"%s","node_id":"a","leader_id":null,"committed_snapshot_id":9,"visible_snapshot_id":8,
      "nodes":[{"node_id":"a","url":"http://a","roles":["ingest","serve"],"live":true,"drained":false},
               {"node_id":"b","url":"http://b","roles":["merge"],"live":false,"drained":false}],
-     "missing_node_ids":[],
+     "missing_node_ids":[],"stopped_kafka_partitions":[],
      "shards":[{"shard_id":0,"node_id":"a","snapshot_id":8},
                {"shard_id":1,"node_id":"a","snapshot_id":6}]}
     """

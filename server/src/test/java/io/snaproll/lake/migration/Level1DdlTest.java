@@ -1,4 +1,4 @@
-package io.snaproll.lake;
+package io.snaproll.lake.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.snaproll.lake;
+package io.snaproll.lake.migration;
 
 import java.util.List;
 import java.util.Map;
@@ -7,10 +7,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Recovers the {@link ViewChanges} that feature level 1 did not record. It reads only the first
- * words of each statement, and shares no code with the schema compiler, whose language may change.
+ * Recovers the changes of views that feature level 1 did not record. It reads only the first words
+ * of each statement, and shares no code with the schema compiler, whose language may change.
  */
-final class Level1Ddl {
+public final class Level1Ddl {
   private static final Pattern COMMENT_OR_QUOTED =
       Pattern.compile("--[^\\r\\n]*|/\\*.*?\\*/|'[^']*'|\"(\\w*)[^\"]*\"|\\uFEFF", Pattern.DOTALL);
   private static final Pattern VIEW_STATEMENT =
@@ -21,7 +21,7 @@ final class Level1Ddl {
   private Level1Ddl() {}
 
   /** Returns the views, by id, that exist after {@code scripts}, which release 1 accepted. */
-  static Map<Integer, String> listViewNames(List<String> scripts) {
+  public static Map<Integer, String> listViewNames(List<String> scripts) {
     Map<Integer, String> namesById = new TreeMap<>();
     int nextViewId = 0;
     for (String script : scripts) {

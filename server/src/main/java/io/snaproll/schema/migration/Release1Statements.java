@@ -1,7 +1,8 @@
-package io.snaproll.schema;
+package io.snaproll.schema.migration;
 
 import io.snaproll.schema.syntax.Lexer;
 import io.snaproll.schema.syntax.StatementText;
+import io.snaproll.schema.syntax.SyntaxException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -24,7 +25,7 @@ import net.sf.jsqlparser.statement.create.view.CreateView;
  * ALL} and {@code VARCHAR(80 CHAR)}. Printing that tree omits all of them again, so the library
  * must keep that version.
  */
-final class Release1Statements {
+public final class Release1Statements {
   private static final Pattern ADD_COLUMN =
       Pattern.compile(
           "(ALTER TABLE \\S+ ADD COLUMN )(.+)", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
@@ -32,14 +33,14 @@ final class Release1Statements {
   private Release1Statements() {}
 
   /** Splits a script. Release 1 ignored all of Unicode's white space around a statement. */
-  static List<StatementText> split(String ddl) {
+  public static List<StatementText> split(String ddl) {
     return Lexer.split(ddl).stream()
         .flatMap(statement -> Lexer.split(statement.toString().strip()).stream())
         .toList();
   }
 
   /** Returns an equivalent of a CREATE or ALTER statement that release 1 accepted. */
-  static StatementText translate(StatementText statement) {
+  public static StatementText translate(StatementText statement) {
     String sql = statement.toString();
     Matcher addColumn = ADD_COLUMN.matcher(sql);
     String translation;
@@ -57,7 +58,7 @@ final class Release1Statements {
     try {
       return CCJSqlParserUtil.newParser(sql).Statement();
     } catch (ParseException | TokenMgrException e) {
-      throw new SchemaException("syntax error in DDL of ddl_version=1: " + e.getMessage());
+      throw new SyntaxException("DDL of ddl_version=1 is malformed: " + e.getMessage(), sql);
     }
   }
 
