@@ -69,6 +69,10 @@ record Dataset(
 
   /** The query that shows a snapshot to be visible. All views share their snapshots. */
   String formatProbeTarget() {
+    return formatProbeTarget(marketplace, views);
+  }
+
+  static String formatProbeTarget(Marketplace marketplace, List<View> views) {
     return views.contains(View.SELLER_DAILY_REVENUE)
         ? Tile.formatProbeTarget(marketplace)
         : "/v1/rollups/%s?seller_id=%d&limit=1"

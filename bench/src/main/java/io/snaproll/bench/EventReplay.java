@@ -15,12 +15,12 @@ import java.util.Queue;
  * requests that were committed out of order are held in memory. Not thread-safe.
  */
 final class EventReplay {
-  private final Model model;
-  private final EventGenerator generator;
+  private final AnswerModel model;
+  private final EventSequence generator;
   private final Queue<Recording.Request> requests;
   private final Queue<Recording.Acknowledgement> acknowledgements;
   private final Map<Long, long[]> eventsByRequestId = new HashMap<>();
-  private final int historyOrderCount;
+  private final int historyEventCount;
   private long generatedEventCount;
   private long lastSnapshotId;
 
@@ -28,14 +28,15 @@ final class EventReplay {
       Recording.EventSource source,
       List<Recording.Request> requests,
       List<Recording.Acknowledgement> acknowledgements,
-      Model model) {
+      Marketplace marketplace,
+      AnswerModel model) {
     this.model = model;
     this.requests = new ArrayDeque<>(requests);
     this.acknowledgements =
         new PriorityQueue<>(Comparator.comparingLong(Recording.Acknowledgement::snapshotId));
     this.acknowledgements.addAll(acknowledgements);
-    generator = source.createGenerator();
-    historyOrderCount = source.history().countOrders();
+    generator = source.createGenerator(marketplace);
+    historyEventCount = source.countHistoryEvents(marketplace);
   }
 
   /** Applies the requests up to {@code snapshotId}. */
@@ -45,9 +46,7 @@ final class EventReplay {
       while (!eventsByRequestId.containsKey(commit.requestId())) {
         generateRequest(requests.remove());
       }
-      for (long event : requireNonNull(eventsByRequestId.remove(commit.requestId()))) {
-        model.applyEvent(event);
-      }
+      model.applyEvents(requireNonNull(eventsByRequestId.remove(commit.requestId())));
       lastSnapshotId = commit.snapshotId();
     }
   }
@@ -60,7 +59,7 @@ final class EventReplay {
   private void generateRequest(Recording.Request request) {
     eventsByRequestId.put(
         request.requestId(),
-        generatedEventCount < historyOrderCount
+        generatedEventCount < historyEventCount
             ? generator.generateHistoryEvents(request.eventCount())
             : generator.generateLiveEvents(request.eventCount()));
     generatedEventCount += request.eventCount();

@@ -37,6 +37,8 @@ final class EventsCommand implements Callable<Integer> {
 
   @Mixin private final GeneratorOptions options = new GeneratorOptions();
 
+  @Mixin private final NormalizedOptions normalizedOptions = new NormalizedOptions();
+
   @Option(
       names = "--ingest-url",
       split = ",",
@@ -45,7 +47,9 @@ final class EventsCommand implements Callable<Integer> {
 
   @Option(
       names = "--history-events",
-      description = "Orders to load first. Default: none.",
+      description =
+          "Events to load first, after the normalized workload's sellers, products and rates."
+              + " Default: none.",
       converter = Main.PositiveInt.class)
   private int historyEventCount;
 
@@ -82,20 +86,34 @@ final class EventsCommand implements Callable<Integer> {
     Marketplace.Definition definition = options.createDefinition(spec);
     Marketplace marketplace = definition.createMarketplace();
     var endpoints = ClusterEndpoints.createForRunningCluster(options.servingUrls, ingestUrls);
+    Recording.NormalizedSource normalized = null;
+    if (options.marketplaceOptions.isNormalized()) {
+      Main.requireOption(
+          spec,
+          options.marketplaceOptions.getPinCount() == 0,
+          "--workload=normalized excludes --pins");
+      normalized = normalizedOptions.createSource(spec, marketplace, definition.seed());
+    } else {
+      normalizedOptions.requireUnused(spec);
+    }
+    String probeTarget =
+        Dataset.formatProbeTarget(marketplace, normalized == null ? View.ALL : normalized.views());
     var source =
         new Recording.EventSource(
             new SplittableRandom().nextLong(),
-            options.marketplaceOptions.getHistorySize(historyEventCount));
+            options.marketplaceOptions.getHistorySize(historyEventCount),
+            eventOptions.requestRate,
+            normalized);
     PrintWriter out = spec.commandLine().getOut();
     RunMonitor monitor = new RunMonitor();
     CompletableFuture<?> completion = new CompletableFuture<>();
     try (Recording recording = options.createRecording(definition);
-        ClusterClient client = new ClusterClient(endpoints, Tile.formatProbeTarget(marketplace));
+        ClusterClient client = new ClusterClient(endpoints, probeTarget);
         EventStream events =
             new EventStream(
                 client,
-                source.createOrders(marketplace),
-                source.createGenerator(),
+                source.createEncoder(marketplace),
+                new RecordedSequence(source.createGenerator(marketplace), recording),
                 new CommitRecorder(recording),
                 monitor);
         PinnedReads pins =
@@ -112,7 +130,8 @@ final class EventsCommand implements Callable<Integer> {
       client.awaitReadiness(monitor);
       if (historyEventCount > 0) {
         out.println(
-            events.loadHistory(source.history().countOrders(), client.getHistoryRequestCount()));
+            events.loadHistory(
+                source.countHistoryEvents(marketplace), client.getHistoryRequestCount()));
       }
       if (eventOptions.eventRate > 0) {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAndWait(completion)));
@@ -171,6 +190,35 @@ final class EventsCommand implements Callable<Integer> {
     }
   }
 
+  /** Records the size of each request, with the id that {@link CommitRecorder} gives it. */
+  private static final class RecordedSequence implements EventSequence {
+    private final EventSequence generator;
+    private final Recording recording;
+    private long requestCount;
+
+    RecordedSequence(EventSequence generator, Recording recording) {
+      this.generator = generator;
+      this.recording = recording;
+    }
+
+    @Override
+    public synchronized long[] generateHistoryEvents(int count) {
+      recording.appendEntry(new Recording.Request(requestCount++, count));
+      return generator.generateHistoryEvents(count);
+    }
+
+    @Override
+    public synchronized long[] generateLiveEvents(int count) {
+      recording.appendEntry(new Recording.Request(requestCount++, count));
+      return generator.generateLiveEvents(count);
+    }
+
+    @Override
+    public void amendUniformly() {
+      throw new UnsupportedOperationException("a recording cannot represent uniform amendments");
+    }
+  }
+
   /** One thread generates and registers all requests, so their ids give the generator's order. */
   private static final class CommitRecorder implements CommitListener {
     private final Recording recording;
@@ -182,7 +230,6 @@ final class EventsCommand implements Callable<Integer> {
 
     @Override
     public synchronized long registerRequest(long[] events) {
-      recording.appendEntry(new Recording.Request(requestCount, events.length));
       return requestCount++;
     }
 

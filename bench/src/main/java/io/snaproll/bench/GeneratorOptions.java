@@ -27,10 +27,6 @@ final class GeneratorOptions {
         spec,
         spec.commandLine().getParseResult().hasMatchedOption("--seed"),
         "--seed is required, and must be the same in every process of a run");
-    Main.requireOption(
-        spec,
-        !marketplaceOptions.isNormalized(),
-        "--workload=normalized has no distributed run; use bench --url on a running cluster");
     return marketplaceOptions.createDefinition(spec);
   }
 

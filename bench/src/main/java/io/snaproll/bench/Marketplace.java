@@ -15,18 +15,20 @@ final class Marketplace {
 
   private static final int[] CURRENCY_BY_DECILE = {3, 3, 3, 3, 3, 0, 0, 0, 1, 2};
   private static final double MAIN_CURRENCY_SHARE = 0.95;
-  private static final double HOT_SELLER_PAGE_SHARE = 0.30;
+  private static final double HOT_SELLER_SHARE = 0.30;
 
   /** What all processes of one run must agree on. */
-  record Definition(long seed, int sellerCount, int dayCount, LocalDate today) {
+  record Definition(
+      long seed, int sellerCount, int dayCount, LocalDate today, boolean hasHotWriter) {
     Marketplace createMarketplace() {
-      return new Marketplace(new SplittableRandom(seed).nextLong(), sellerCount, dayCount, today);
+      return new Marketplace(
+          new SplittableRandom(seed).nextLong(), sellerCount, dayCount, today, hasHotWriter);
     }
 
     @Override
     public String toString() {
-      return "seed %d: %,d sellers, %,d days until %s"
-          .formatted(seed, sellerCount, dayCount, today);
+      return "seed %d: %,d sellers, %,d days until %s%s"
+          .formatted(seed, sellerCount, dayCount, today, hasHotWriter ? ", with a hot seller" : "");
     }
   }
 
@@ -34,8 +36,15 @@ final class Marketplace {
   private final int lastDay;
   private final int[] sellerIdByRank;
   private final double[] cumulativeZipfWeights;
+  private final boolean hasHotWriter;
 
   Marketplace(long seed, int sellerCount, int dayCount, LocalDate today) {
+    this(seed, sellerCount, dayCount, today, false);
+  }
+
+  private Marketplace(
+      long seed, int sellerCount, int dayCount, LocalDate today, boolean hasHotWriter) {
+    this.hasHotWriter = hasHotWriter;
     this.dayCount = dayCount;
     lastDay = Math.toIntExact(today.toEpochDay());
     sellerIdByRank = new int[sellerCount];
@@ -83,9 +92,14 @@ final class Marketplace {
     return sellerIdByRank[drawZipfRank(random, sellerIdByRank.length)];
   }
 
+  /** With {@code --hot-seller}, orders have the skew of pages. */
+  int drawOrderSellerId(SplittableRandom random) {
+    return hasHotWriter ? drawPageSellerId(random) : drawSellerId(random);
+  }
+
   /** Draws the hot seller for 30% of pages, and from Zipf(1) over the others for the rest. */
   int drawPageSellerId(SplittableRandom random) {
-    return random.nextDouble() < HOT_SELLER_PAGE_SHARE
+    return random.nextDouble() < HOT_SELLER_SHARE
         ? getHotSellerId()
         : sellerIdByRank[1 + drawZipfRank(random, sellerIdByRank.length - 1)];
   }

@@ -36,6 +36,11 @@ final class MarketplaceOptions {
   @Option(names = "--days", description = "Days of history.", converter = Main.PositiveInt.class)
   private int dayCount = 400;
 
+  @Option(
+      names = "--hot-seller",
+      description = "Gives 30%% of all orders to the seller that is read most.")
+  private boolean hasHotSeller;
+
   Marketplace.Definition createDefinition(CommandSpec spec) {
     Main.requireOption(
         spec,
@@ -49,7 +54,8 @@ final class MarketplaceOptions {
         "--sellers=%d times --days=%d must be at most %d"
             .formatted(sellerCount, dayCount, MAX_DENSE_ORDER_COUNT));
     Main.requireOption(spec, getPinCount() >= 0, "--pins=" + pinCount + " must be at least 0");
-    return new Marketplace.Definition(seed, sellerCount, dayCount, LocalDate.now(ZoneOffset.UTC));
+    return new Marketplace.Definition(
+        seed, sellerCount, dayCount, LocalDate.now(ZoneOffset.UTC), hasHotSeller);
   }
 
   boolean isNormalized() {

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the rows of the normalized workload. The history starts with all sellers, products and
@@ -28,7 +29,7 @@ final class NormalizedGenerator implements EventSequence {
 
   private final NormalizedRows rows;
   private final SplittableRandom random;
-  private final LongSupplier nanoClock;
+  private final @Nullable LongSupplier nanoClock;
   private final BytePerOrder amendmentCounts = new BytePerOrder(HistorySize.EMPTY);
   private final Int2IntOpenHashMap changeCountsBySeller = new Int2IntOpenHashMap();
   private final Int2IntOpenHashMap changeCountsByProduct = new Int2IntOpenHashMap();
@@ -45,7 +46,9 @@ final class NormalizedGenerator implements EventSequence {
   private long dimensionChangeSecond = Long.MIN_VALUE;
   private boolean amendsUniformly;
 
-  NormalizedGenerator(NormalizedRows rows, SplittableRandom random, LongSupplier nanoClock) {
+  /** Without {@code nanoClock}, which times their changes, it changes no seller and no product. */
+  NormalizedGenerator(
+      NormalizedRows rows, SplittableRandom random, @Nullable LongSupplier nanoClock) {
     this.rows = rows;
     this.random = random;
     this.nanoClock = nanoClock;
@@ -72,7 +75,10 @@ final class NormalizedGenerator implements EventSequence {
   /** The first request of each second also changes one seller and ten products. */
   @Override
   public synchronized long[] generateLiveEvents(int count) {
-    long second = Math.floorDiv(nanoClock.getAsLong(), NANOS_PER_SECOND);
+    long second =
+        nanoClock == null
+            ? dimensionChangeSecond
+            : Math.floorDiv(nanoClock.getAsLong(), NANOS_PER_SECOND);
     if (second != dimensionChangeSecond) {
       dimensionChangeSecond = second;
       changeRow(Table.SELLERS, rows.marketplace.getSellerCount(), changeCountsBySeller);

@@ -48,21 +48,37 @@ final class NormalizedModel implements AnswerModel {
     }
   }
 
+  /** What the models of all processes of a distributed run have in common. */
+  private static final class SharedState {
+    final RowVersions dimensionVersions = new RowVersions();
+    final ViewModel revenue = new ViewModel(View.SELLER_DAILY_REVENUE);
+    final ViewModel refunds = new ViewModel(View.SELLER_DAILY_REFUNDS);
+    final ViewModel usd = new ViewModel(View.SELLER_DAILY_USD);
+    final ViewModel buyers = new ViewModel(View.SELLER_DAILY_BUYERS);
+    final ViewModel orderValues = new ViewModel(View.SELLER_DAILY_ORDER_VALUES);
+    final ViewModel productSales = new ViewModel(View.SELLER_PRODUCT_SALES);
+    final Long2ObjectOpenHashMap<Multiset> buyersByGroup = new Long2ObjectOpenHashMap<>();
+    final Long2ObjectOpenHashMap<Multiset> amountsByGroup = new Long2ObjectOpenHashMap<>();
+  }
+
   private final NormalizedRows rows;
   private final List<View> views;
-  private final RowVersions versions = new RowVersions();
-  private final ViewModel revenue = new ViewModel(View.SELLER_DAILY_REVENUE);
-  private final ViewModel refunds = new ViewModel(View.SELLER_DAILY_REFUNDS);
-  private final ViewModel usd = new ViewModel(View.SELLER_DAILY_USD);
-  private final ViewModel buyers = new ViewModel(View.SELLER_DAILY_BUYERS);
-  private final ViewModel orderValues = new ViewModel(View.SELLER_DAILY_ORDER_VALUES);
-  private final ViewModel productSales = new ViewModel(View.SELLER_PRODUCT_SALES);
-  private final Long2ObjectOpenHashMap<Multiset> buyersByGroup = new Long2ObjectOpenHashMap<>();
-  private final Long2ObjectOpenHashMap<Multiset> amountsByGroup = new Long2ObjectOpenHashMap<>();
+  private final RowVersions orderVersions = new RowVersions();
+  private final SharedState shared;
 
   NormalizedModel(NormalizedRows rows, List<View> views) {
+    this(rows, views, new SharedState());
+  }
+
+  private NormalizedModel(NormalizedRows rows, List<View> views, SharedState shared) {
     this.rows = rows;
     this.views = views;
+    this.shared = shared;
+  }
+
+  /** Returns a model that applies the orders of {@code otherRows} to the same views. */
+  NormalizedModel shareViews(NormalizedRows otherRows) {
+    return new NormalizedModel(otherRows, views, shared);
   }
 
   @Override
@@ -71,14 +87,14 @@ final class NormalizedModel implements AnswerModel {
     while (index < events.length) {
       int orderIndex = RowEvent.findOrderIndex(events[index]);
       if (orderIndex < 0) {
-        versions.applyEvent(events[index++]);
+        shared.dimensionVersions.applyEvent(events[index++]);
         continue;
       }
-      int previousState = versions.getOrderState(orderIndex);
+      int previousState = orderVersions.getOrderState(orderIndex);
       while (index < events.length && RowEvent.findOrderIndex(events[index]) == orderIndex) {
-        versions.applyEvent(events[index++]);
+        orderVersions.applyEvent(events[index++]);
       }
-      addOrder(orderIndex, versions.getOrderState(orderIndex), 1);
+      addOrder(orderIndex, orderVersions.getOrderState(orderIndex), 1);
       addOrder(orderIndex, previousState, -1);
     }
   }
@@ -95,20 +111,21 @@ final class NormalizedModel implements AnswerModel {
     }
     long key = Dimension.packKey(order.sellerId(), order.getDay(), order.currency());
     long cents = order.amountCents();
-    revenue.addToGroup(key, sign, sign * cents, sign * refundCents, sign * (cents - refundCents));
+    shared.revenue.addToGroup(
+        key, sign, sign * cents, sign * refundCents, sign * (cents - refundCents));
     addOrderValue(key, Math.toIntExact(cents), sign);
 
     long dayKey = Dimension.packKey(order.sellerId(), order.getDay(), 0);
     long rate = rows.computeUnscaledRate(order.currency(), order.getDay());
-    usd.addToGroup(dayKey, sign * ((cents * rate + RATE_DIVISOR / 2) / RATE_DIVISOR));
-    Multiset buyerIds = buyersByGroup.computeIfAbsent(dayKey, _ -> new Multiset());
-    buyers.addToGroup(dayKey, buyerIds.addValue(order.buyerId(), sign));
+    shared.usd.addToGroup(dayKey, sign * ((cents * rate + RATE_DIVISOR / 2) / RATE_DIVISOR));
+    Multiset buyerIds = shared.buyersByGroup.computeIfAbsent(dayKey, _ -> new Multiset());
+    shared.buyers.addToGroup(dayKey, buyerIds.addValue(order.buyerId(), sign));
 
     for (int lineNumber = 1; lineNumber <= NormalizedRows.MAX_ITEM_COUNT; lineNumber++) {
       int itemVersion = RowVersions.getItemVersion(orderState, lineNumber);
       if (itemVersion > 0 && !rows.isDelete(orderIndex, itemVersion)) {
         Item item = rows.computeItem(orderIndex, lineNumber, itemVersion);
-        productSales.addToGroup(
+        shared.productSales.addToGroup(
             key | PRODUCT.pack(item.productId()),
             (long) sign * item.quantity(),
             sign * item.amountCents());
@@ -122,21 +139,22 @@ final class NormalizedModel implements AnswerModel {
     for (int bits = refundBits; bits != 0; bits &= bits - 1) {
       Refund refund = rows.computeRefund(orderIndex, Integer.numberOfTrailingZeros(bits));
       long key = Dimension.packKey(order.sellerId(), refund.getDay(), order.currency());
-      refunds.addToGroup(key | REASON.pack(refund.reason()), sign, sign * refund.amountCents());
+      shared.refunds.addToGroup(
+          key | REASON.pack(refund.reason()), sign, sign * refund.amountCents());
       totalCents += refund.amountCents();
     }
     return totalCents;
   }
 
   private void addOrderValue(long key, int cents, int sign) {
-    Multiset amounts = amountsByGroup.computeIfAbsent(key, _ -> new Multiset());
-    long previousMaximum = orderValues.getStoredValue(key, 2);
+    Multiset amounts = shared.amountsByGroup.computeIfAbsent(key, _ -> new Multiset());
+    long previousMaximum = shared.orderValues.getStoredValue(key, 2);
     boolean isRemoved = amounts.addValue(cents, sign) < 0;
     long maximum =
         isRemoved && cents == previousMaximum
             ? amounts.findMaximum()
             : Math.max(previousMaximum, cents);
-    orderValues.addToGroup(key, sign, (long) sign * cents, maximum - previousMaximum);
+    shared.orderValues.addToGroup(key, sign, (long) sign * cents, maximum - previousMaximum);
   }
 
   @Override
@@ -162,12 +180,12 @@ final class NormalizedModel implements AnswerModel {
   /** The result may lack the groups of other days and categories. */
   private ViewModel computeView(View view, int firstDay, int lastDay, IntPredicate categories) {
     return switch (view) {
-      case SELLER_DAILY_REVENUE -> revenue;
-      case SELLER_DAILY_REFUNDS -> refunds;
-      case SELLER_DAILY_USD -> usd;
-      case SELLER_DAILY_BUYERS -> buyers;
-      case SELLER_DAILY_ORDER_VALUES -> orderValues;
-      case SELLER_PRODUCT_SALES -> productSales;
+      case SELLER_DAILY_REVENUE -> shared.revenue;
+      case SELLER_DAILY_REFUNDS -> shared.refunds;
+      case SELLER_DAILY_USD -> shared.usd;
+      case SELLER_DAILY_BUYERS -> shared.buyers;
+      case SELLER_DAILY_ORDER_VALUES -> shared.orderValues;
+      case SELLER_PRODUCT_SALES -> shared.productSales;
       case REGION_DAILY_REVENUE -> computeRegions(firstDay, lastDay);
       case CATEGORY_DAILY_SALES -> computeCategories(firstDay, lastDay, categories);
     };
@@ -175,12 +193,12 @@ final class NormalizedModel implements AnswerModel {
 
   private ViewModel computeRegions(int firstDay, int lastDay) {
     ViewModel regions = new ViewModel(View.REGION_DAILY_REVENUE);
-    revenue.readStoredGroups(
+    shared.revenue.readStoredGroups(
         firstDay,
         lastDay,
         (key, measures) -> {
           int sellerId = SELLER.unpack(key);
-          int version = versions.getSellerVersion(sellerId);
+          int version = shared.dimensionVersions.getSellerVersion(sellerId);
           if (version > 0) {
             long sellerBits =
                 REGION.pack(rows.computeRegion(sellerId, version))
@@ -193,12 +211,12 @@ final class NormalizedModel implements AnswerModel {
 
   private ViewModel computeCategories(int firstDay, int lastDay, IntPredicate filter) {
     ViewModel categories = new ViewModel(View.CATEGORY_DAILY_SALES);
-    productSales.readStoredGroups(
+    shared.productSales.readStoredGroups(
         firstDay,
         lastDay,
         (key, measures) -> {
           int productId = PRODUCT.unpack(key);
-          int version = versions.getProductVersion(productId);
+          int version = shared.dimensionVersions.getProductVersion(productId);
           int category = rows.computeCategory(productId, version);
           if (version > 0 && filter.test(category)) {
             categories.addToGroup(CATEGORY.pack(category) | (key & DAY_AND_CURRENCY), measures);

@@ -41,12 +41,21 @@ final class NormalizedOptions {
 
   Dataset createDataset(
       CommandSpec spec, Marketplace marketplace, int historyEventCount, SplittableRandom random) {
+    validateProductCount(spec, marketplace);
+    return Dataset.createNormalized(
+        marketplace, productCount, historyEventCount, listViews(), random);
+  }
+
+  Recording.NormalizedSource createSource(CommandSpec spec, Marketplace marketplace, long seed) {
+    validateProductCount(spec, marketplace);
+    return new Recording.NormalizedSource(seed, productCount, listViews());
+  }
+
+  private void validateProductCount(CommandSpec spec, Marketplace marketplace) {
     Main.requireOption(
         spec,
         productCount >= marketplace.getSellerCount() && productCount <= Dimension.MAX_ID,
         "--products=%d must be from --sellers=%d to %d"
             .formatted(productCount, marketplace.getSellerCount(), Dimension.MAX_ID));
-    return Dataset.createNormalized(
-        marketplace, productCount, historyEventCount, listViews(), random);
   }
 }

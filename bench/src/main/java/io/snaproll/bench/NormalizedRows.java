@@ -80,12 +80,24 @@ final class NormalizedRows {
   final Marketplace marketplace;
   final int productCount;
   private final long seed;
+  private final long dimensionSeed;
   private final IntToLongFunction dayByOrderIndex;
 
   /** The first {@code historyOrderCount} orders spread over all days; later ones are today's. */
   NormalizedRows(long seed, Marketplace marketplace, int productCount, int historyOrderCount) {
+    this(seed, seed, marketplace, productCount, historyOrderCount);
+  }
+
+  /** Instances with one {@code dimensionSeed} have the same sellers, products and rates. */
+  NormalizedRows(
+      long seed,
+      long dimensionSeed,
+      Marketplace marketplace,
+      int productCount,
+      int historyOrderCount) {
     this(
         seed,
+        dimensionSeed,
         marketplace,
         productCount,
         orderIndex ->
@@ -98,6 +110,16 @@ final class NormalizedRows {
   /** {@code dayByOrderIndex} is a pure function that gives each purchase's day. */
   NormalizedRows(
       long seed, Marketplace marketplace, int productCount, IntToLongFunction dayByOrderIndex) {
+    this(seed, seed, marketplace, productCount, dayByOrderIndex);
+  }
+
+  private NormalizedRows(
+      long seed,
+      long dimensionSeed,
+      Marketplace marketplace,
+      int productCount,
+      IntToLongFunction dayByOrderIndex) {
+    this.dimensionSeed = HashCommon.murmurHash3(dimensionSeed);
     this.seed = HashCommon.murmurHash3(seed);
     this.marketplace = marketplace;
     this.productCount = productCount;
@@ -123,7 +145,8 @@ final class NormalizedRows {
   }
 
   int computeCategory(int productId, int version) {
-    return Math.floorMod(HashCommon.mix(seed + productId) / 2 + version, CATEGORIES.size());
+    return Math.floorMod(
+        HashCommon.mix(dimensionSeed + productId) / 2 + version, CATEGORIES.size());
   }
 
   /** The rate, multiplied by 10 to the power of {@link #RATE_SCALE}. */
@@ -188,7 +211,7 @@ final class NormalizedRows {
         }
         case CANCELLATION -> state = State.CANCELLED;
         case SELLER_MOVE -> {
-          sellerId = marketplace.drawSellerId(random);
+          sellerId = marketplace.drawOrderSellerId(random);
           currency = Marketplace.drawCurrency(random, sellerId);
         }
         case DAY_MOVE ->
@@ -246,7 +269,7 @@ final class NormalizedRows {
     while (true) {
       SplittableRandom random = createRandom(Table.ORDERS, index, 1, Purpose.PARTIES);
       if (index == 0 || random.nextDouble() >= REPEAT_BUYER_SHARE) {
-        return new Parties(marketplace.drawSellerId(random), 1 + random.nextInt(BUYER_COUNT));
+        return new Parties(marketplace.drawOrderSellerId(random), 1 + random.nextInt(BUYER_COUNT));
       }
       index = random.nextInt(index);
     }
@@ -263,6 +286,7 @@ final class NormalizedRows {
 
   @SuppressWarnings("EnumOrdinal") // Any distinct numbers do.
   private SplittableRandom createRandom(long event, Purpose purpose) {
-    return new SplittableRandom(HashCommon.murmurHash3(seed + event) + purpose.ordinal());
+    long tableSeed = RowEvent.findOrderIndex(event) < 0 ? dimensionSeed : seed;
+    return new SplittableRandom(HashCommon.murmurHash3(tableSeed + event) + purpose.ordinal());
   }
 }

@@ -121,7 +121,7 @@ final class Orders implements EventEncoder {
                 + skewedIndex * marketplace.getDayCount() / history.skewedOrderCount()
             : marketplace.getLastDay();
     SplittableRandom random = createRandom(orderIndex, 1);
-    return drawOrder(random, marketplace.drawSellerId(random), day);
+    return drawOrder(random, marketplace.drawOrderSellerId(random), day);
   }
 
   private static Order drawOrder(SplittableRandom random, int sellerId, long day) {
@@ -148,7 +148,7 @@ final class Orders implements EventEncoder {
     } else if (percentile < 80) {
       state = State.CANCELLED;
     } else if (percentile < 87) {
-      sellerId = marketplace.drawSellerId(random);
+      sellerId = marketplace.drawOrderSellerId(random);
       currency = Marketplace.drawCurrency(random, sellerId);
     } else if (percentile < 94) {
       epochSecond = drawTime(random, drawDaySince(random, marketplace.getFirstDay()));

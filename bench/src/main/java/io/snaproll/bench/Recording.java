@@ -1,6 +1,7 @@
 package io.snaproll.bench;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -13,6 +14,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +30,7 @@ import tools.jackson.databind.json.JsonMapper;
  * Thread-safe.
  */
 final class Recording implements AutoCloseable {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .changeDefaultVisibility(
@@ -42,17 +45,57 @@ final class Recording implements AutoCloseable {
 
   record Header(int formatVersion, Marketplace.Definition marketplace) implements Entry {}
 
-  /** Determines the events of a process, together with the sizes of its requests. */
-  record EventSource(long seed, HistorySize history) implements Entry {
+  /**
+   * Determines the events of a process, together with the sizes that it asked its generator for.
+   * {@code normalized} is null in the other workloads.
+   */
+  record EventSource(
+      long seed, HistorySize history, int requestRate, @Nullable NormalizedSource normalized)
+      implements Entry {
     Orders createOrders(Marketplace marketplace) {
       return new Orders(seed, marketplace, history);
     }
 
-    EventGenerator createGenerator() {
-      return new EventGenerator(new SplittableRandom(seed), history);
+    NormalizedRows createRows(Marketplace marketplace) {
+      NormalizedSource shared = requireNonNull(normalized);
+      int orderCount = NormalizedGenerator.estimateOrderCount(history.countOrders());
+      return new NormalizedRows(
+          seed, shared.dimensionSeed(), marketplace, shared.productCount(), orderCount);
+    }
+
+    EventEncoder createEncoder(Marketplace marketplace) {
+      return normalized == null
+          ? createOrders(marketplace)
+          : new NormalizedEncoder(createRows(marketplace));
+    }
+
+    /**
+     * Only a process with a history writes sellers, products and rates. Its clock counts requests,
+     * so that a replay repeats it.
+     */
+    EventSequence createGenerator(Marketplace marketplace) {
+      SplittableRandom random = new SplittableRandom(seed);
+      if (normalized == null) {
+        return new EventGenerator(random, history);
+      }
+      AtomicLong requestCount = new AtomicLong();
+      LongSupplier nanoClock = () -> requestCount.getAndIncrement() * 1_000_000_000 / requestRate;
+      return new NormalizedGenerator(
+          createRows(marketplace), random, history.countOrders() > 0 ? nanoClock : null);
+    }
+
+    int countHistoryEvents(Marketplace marketplace) {
+      int eventCount = history.countOrders();
+      return normalized == null || eventCount == 0
+          ? eventCount
+          : eventCount + createRows(marketplace).countDimensionRows();
     }
   }
 
+  /** What all processes of a normalized run must agree on. */
+  record NormalizedSource(long dimensionSeed, int productCount, List<View> views) {}
+
+  /** The normalized generator may return a few events more or fewer than {@code eventCount}. */
   record Request(long requestId, int eventCount) implements Entry {}
 
   record Acknowledgement(long requestId, long snapshotId) implements Entry {}

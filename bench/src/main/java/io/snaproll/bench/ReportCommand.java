@@ -16,14 +16,18 @@ import io.snaproll.bench.Recording.StepShare;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -53,6 +57,12 @@ final class ReportCommand implements Callable<Integer> {
       description = "Serving nodes whose final state to compare with the model.")
   private List<URI> servingUrls = new ArrayList<>();
 
+  @Option(
+      names = "--warm-up",
+      defaultValue = "30s",
+      description = "In a run without tiles, how much of the start is not judged.")
+  private Duration warmUpDuration = Duration.ZERO;
+
   @Override
   public Integer call() throws InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
@@ -78,9 +88,46 @@ final class ReportCommand implements Callable<Integer> {
           "%d of the %d recordings are of tiles --fixed-body; report those separately"
               .formatted(controlCount, recordings.size()));
     }
+    String result =
+        selectEntries(entries, StepShare.class).isEmpty()
+            ? reportEvents(recordings.values(), out) + " events/s"
+            : score + " queries/s";
     checkAnswers(recordings, entries, definitions.getFirst().createMarketplace(), out);
-    out.println("highest passing rate: " + score + " queries/s");
+    out.println("highest passing rate: " + result);
     return 0;
+  }
+
+  /** Judges the seconds in which every process sent events. Returns their rate, or 0. */
+  private int reportEvents(Collection<List<Entry>> recordings, PrintWriter out) {
+    List<List<EventSecond>> senders =
+        recordings.stream()
+            .map(entries -> selectEntries(entries, EventSecond.class))
+            .filter(seconds -> !seconds.isEmpty())
+            .toList();
+    List<List<EventSecond>> commonSeconds =
+        senders.stream()
+            .flatMap(List::stream)
+            .collect(groupingBy(EventSecond::start, TreeMap::new, toList()))
+            .values()
+            .stream()
+            .filter(shares -> shares.size() == senders.size())
+            .skip(warmUpDuration.toSeconds())
+            .toList();
+    if (commonSeconds.isEmpty()) {
+      out.printf(
+          "events: no second after --warm-up=%ds is in all recordings%n",
+          warmUpDuration.toSeconds());
+      return 0;
+    }
+    EventStats events = new EventStats();
+    commonSeconds.forEach(shares -> shares.forEach(share -> events.add(share.stats())));
+    int eventRate = commonSeconds.getFirst().stream().mapToInt(EventSecond::eventRate).sum();
+    Duration duration = Duration.ofSeconds(commonSeconds.size());
+    var result =
+        new EventStepResult(
+            eventRate, duration, events, new CpuUsage(duration.toNanos(), 0, Map.of()));
+    out.println(result.formatReport(commonSeconds.getFirst().getFirst().start().toString()));
+    return result.hasPassed() ? eventRate : 0;
   }
 
   private static int reportSteps(
@@ -170,15 +217,21 @@ final class ReportCommand implements Callable<Integer> {
     if (sources.isEmpty()) {
       throw new RunFailedException("no answer can be checked without a recording of bench events");
     }
-    Model model = new Model(new Orders(0, marketplace, HistorySize.EMPTY));
+    if (sources.stream().map(EventSource::normalized).distinct().count() > 1) {
+      throw new RunFailedException("the recordings differ in --workload, --products or --views");
+    }
+    Function<EventSource, AnswerModel> modelFactory =
+        createModelFactory(sources.getFirst(), marketplace);
+    List<AnswerModel> models = new ArrayList<>();
     List<EventReplay> replays = new ArrayList<>();
     recordings.forEach(
         (file, fileEntries) -> {
           for (EventSource source : selectEntries(fileEntries, EventSource.class)) {
-            Model sourceModel = model.shareViews(source.createOrders(marketplace));
-            replays.add(createReplay(file, fileEntries, source, sourceModel));
+            models.add(modelFactory.apply(source));
+            replays.add(createReplay(file, fileEntries, source, marketplace, models.getLast()));
           }
         });
+    AnswerModel model = models.getFirst();
     List<Sample> samples = new ArrayList<>(selectEntries(entries, Sample.class));
     samples.sort(Comparator.comparingLong(Sample::snapshotId));
     for (Sample sample : samples) {
@@ -195,14 +248,33 @@ final class ReportCommand implements Callable<Integer> {
     long snapshotId =
         replays.stream().mapToLong(EventReplay::getLastSnapshotId).max().orElseThrow();
     var endpoints = ClusterEndpoints.createForRunningCluster(servingUrls, List.of());
-    try (ClusterClient client = new ClusterClient(endpoints, Tile.formatProbeTarget(marketplace))) {
+    Recording.NormalizedSource normalized = sources.getFirst().normalized();
+    String probeTarget =
+        Dataset.formatProbeTarget(marketplace, normalized == null ? View.ALL : normalized.views());
+    try (ClusterClient client = new ClusterClient(endpoints, probeTarget)) {
       out.println(
           FinalStateCheck.compareViews(client, model, marketplace.getSellerCount(), snapshotId));
     }
   }
 
+  /** The models that the function returns share their views. */
+  private static Function<EventSource, AnswerModel> createModelFactory(
+      EventSource first, Marketplace marketplace) {
+    Recording.NormalizedSource normalized = first.normalized();
+    if (normalized == null) {
+      Model model = new Model(new Orders(0, marketplace, HistorySize.EMPTY));
+      return source -> model.shareViews(source.createOrders(marketplace));
+    }
+    NormalizedModel model = new NormalizedModel(first.createRows(marketplace), normalized.views());
+    return source -> model.shareViews(source.createRows(marketplace));
+  }
+
   private static EventReplay createReplay(
-      Path file, List<Entry> entries, EventSource source, Model model) {
+      Path file,
+      List<Entry> entries,
+      EventSource source,
+      Marketplace marketplace,
+      AnswerModel model) {
     List<Request> requests = selectEntries(entries, Request.class);
     List<Acknowledgement> acknowledgements = selectEntries(entries, Acknowledgement.class);
     if (acknowledgements.size() < requests.size()) {
@@ -210,7 +282,7 @@ final class ReportCommand implements Callable<Integer> {
           "%s has %d requests with an unknown outcome, so no answer can be checked"
               .formatted(file, requests.size() - acknowledgements.size()));
     }
-    return new EventReplay(source, requests, acknowledgements, model);
+    return new EventReplay(source, requests, acknowledgements, marketplace, model);
   }
 
   private static <T> List<T> selectEntries(List<Entry> entries, Class<T> type) {

@@ -112,6 +112,10 @@ final class TilesCommand implements Callable<Integer> {
             .formatted(startTime, stepDuration.toMillis()));
     Main.requireOption(
         spec, startTime.isAfter(Instant.now()), "--start-at=" + startTime + " is in the past");
+    Main.requireOption(
+        spec,
+        !options.marketplaceOptions.isNormalized(),
+        "a distributed run of --workload=normalized has only events; for tiles, use bench --url");
     Marketplace.Definition definition = options.createDefinition(spec);
     TileServer server = createTileServer();
     RunMonitor monitor = new RunMonitor();

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.bench.MockServer.Defect;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -69,6 +71,43 @@ class DistributedRunTest {
           .contains("history: 1,600 events");
       assertThat(runBench("report @events" + url).output())
           .containsPattern("final state: all 1,5[0-9]{2} groups");
+    }
+  }
+
+  @Test
+  void checksTheNormalizedEventsOfTwoProcessesOnARealNode() throws Exception {
+    var options = new BenchCluster.Options();
+    options.nodeCount = 1;
+    options.nodeJavaOptions = "-Xmx1g";
+    options.firstPort = ReferenceServerTest.findFreePort();
+    options.coresPerNode = 9999;
+    try (ProcessGroup processes = new ProcessGroup(new RunMonitor());
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      var _ =
+          BenchCluster.start(
+              options,
+              Dataset.readNormalizedSchema(),
+              false,
+              null,
+              null,
+              Path.of("../bin/snaproll").toAbsolutePath(),
+              processes,
+              new PrintWriter(Writer.nullWriter()));
+      String url = " --url http://127.0.0.1:" + options.firstPort;
+      String events =
+          "events --workload normalized --hot-seller --seed 7 --sellers 50 --products 200 --days 5"
+              + " --event-rate 1000 --request-rate 10 --duration 4s"
+              + url;
+      var first =
+          executor.submit(() -> runBench(events + " --output @events1 --history-events 900"));
+      CommandOutcome second = runBench(events + " --output @events2");
+      assertThat(second.exitCode()).as(second.output()).isZero();
+      assertThat(first.get().output()).contains("history: 1,170 events");
+
+      assertThat(runBench("report --warm-up 1s @events2 @events1" + url).output())
+          .containsPattern("final state: all [0-9,]+ groups")
+          .containsPattern("highest passing rate: (0|2000) events/s");
+      assertFails(runBench("report @events1" + url), "wrong answer");
     }
   }
 

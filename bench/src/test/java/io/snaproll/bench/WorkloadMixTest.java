@@ -37,6 +37,20 @@ class WorkloadMixTest {
   }
 
   @Test
+  void aHotSellerHasThreeOrdersInTen() {
+    Marketplace marketplace =
+        new Marketplace.Definition(1, 60_000, 400, LocalDate.of(2027, 1, 5), true)
+            .createMarketplace();
+    NormalizedRows rows = new NormalizedRows(1, marketplace, 60_000, 0);
+    int hotOrderCount = 0;
+    for (int index = 0; index < DRAW_COUNT; index++) {
+      hotOrderCount +=
+          rows.computeOrder(index, 1).sellerId() == marketplace.getHotSellerId() ? 1 : 0;
+    }
+    assertShare(hotOrderCount, 30);
+  }
+
+  @Test
   void tilesHaveTheStandardSharesAndRanges() {
     Marketplace marketplace = new Marketplace(1, 60_000, 400, LocalDate.of(2027, 1, 5));
     SplittableRandom random = new SplittableRandom(1);
