@@ -610,6 +610,24 @@ paths:
         "200": { $ref: "#/components/responses/Placement" }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/upgrade:
+    post:
+      operationId: raiseFeatureLevel
+      summary: Raises the lake's feature level to the highest that a member supports.
+      description: 409 names the members and missing nodes that do not support that level.
+      responses:
+        "200":
+          description: The levels are equal if no member supports a higher one.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [previous_feature_level, feature_level]
+                properties:
+                  previous_feature_level: { $ref: "#/components/schemas/Count" }
+                  feature_level: { $ref: "#/components/schemas/Count" }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/nodes/{node_id}/drain:
     parameters:
       - { name: node_id, in: path, required: true, schema: { type: string } }
@@ -944,6 +962,7 @@ components:
         node_id: { type: string }
         leader_id: { type: [string, "null"] }
         lake_available: { type: boolean, description: "False while no live node that may lead can read and write the lake." }
+        feature_level: { $ref: "#/components/schemas/Count" }
         upstream_id: { type: [string, "null"], description: "The node that feeds this one, if this one only serves." }
         committed_snapshot_id: { $ref: "#/components/schemas/Count" }
         visible_snapshot_id: { type: [integer, "null"], format: int64 }
@@ -978,6 +997,7 @@ components:
               region: { type: string }
               live: { type: boolean }
               drained: { type: boolean }
+              max_feature_level: { $ref: "#/components/schemas/Count" }
         missing_node_ids:
           description: Nodes that were removed without a drain, until each returns or is drained.
           type: array

@@ -1,7 +1,7 @@
 package io.snaproll.cluster;
 
 import io.snaproll.lake.Command;
-import io.snaproll.lake.FeatureLevel;
+import io.snaproll.lake.FeatureLevelRange;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
 import io.snaproll.runtime.Environment;
@@ -160,7 +160,7 @@ final class FailoverMonitor {
 
   /** Such a leader can never be reached, and stops at the first entry of this release. */
   private boolean hasLeaderOfEarlierRelease() {
-    return follower.getState().getRules().featureLevel() < FeatureLevel.CURRENT;
+    return follower.getState().getRules().featureLevel() < FeatureLevelRange.SUPPORTED.min();
   }
 
   private boolean shouldClaimLeadership(@Nullable Member leader) {

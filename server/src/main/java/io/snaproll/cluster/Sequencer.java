@@ -219,7 +219,7 @@ final class Sequencer {
           writeMonitor.recordAppendStart();
           try {
             LogEntry entry = completeEntry(state, emptyEntry, proposals);
-            boolean isAppended = commitLog.tryAppend(entry);
+            boolean isAppended = commitLog.tryAppend(entry, state.getFeatureLevel());
             writeMonitor.recordAppendEnd(false);
             if (isAppended) {
               logExecutor.execute(() -> onAppended(entry, startMillis));
@@ -241,8 +241,9 @@ final class Sequencer {
   private LogEntry completeEntry(LakeState state, LogEntry emptyEntry, List<Proposal> proposals)
       throws IOException {
     List<Proposal> all = new ArrayList<>();
-    if (!state.getRules().equals(LogRules.CURRENT)) {
-      all.add(createProposal(new Command.SetRules(LogRules.CURRENT)));
+    LogRules rules = LogRules.CURRENT.withFeatureLevel(state.getFeatureLevel());
+    if (!state.getRules().equals(rules)) {
+      all.add(createProposal(new Command.SetRules(rules)));
     }
     dailyTags.listCommands(state, emptyEntry).forEach(command -> all.add(createProposal(command)));
     all.addAll(proposals);

@@ -38,12 +38,12 @@ import tools.jackson.core.JacksonException;
 /**
  * Length-prefixed messages over one-way TCP connections that open on demand. A connection starts
  * with the TLS handshake if the node has a secret, then a signature that no web browser can send,
- * then a greeting that names the lake and the sender. A message is dropped when its connection is
- * down or its send buffer is full, so a slow peer cannot exhaust this node's memory.
+ * then a greeting that names the lake and the sender. Nodes talk if they share a feature level. A
+ * message is dropped when its connection is down or its send buffer is full, so a slow peer cannot
+ * exhaust this node's memory.
  */
 public final class TcpTransport implements Transport, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TcpTransport.class);
-  private static final int PROTOCOL_VERSION = 4;
   private static final long SIGNATURE = Longs.fromByteArray("\0snaprol".getBytes(US_ASCII));
   private static final int MAX_FRAME_BYTES = 1 << 30;
   private static final WriteBufferWaterMark SEND_BUFFER_LIMITS =
@@ -54,7 +54,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
   /** Anyone can reach the port, and a misconfigured peer reconnects 20 times a second. */
   private static final RateLimiter WARNING_LIMITER = RateLimiter.create(1);
 
-  record Greeting(int protocolVersion, String lakeId, Member sender) implements Message {}
+  record Greeting(String lakeId, Member sender) implements Message {}
 
   private record Route(String host, int port, boolean bulk) {}
 
@@ -145,7 +145,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
     }
     // Queued before the connection completes, so that they precede every message.
     var _ = channel.write(Unpooled.copyLong(SIGNATURE));
-    var _ = channel.write(encode(new Greeting(PROTOCOL_VERSION, lakeId, self)));
+    var _ = channel.write(encode(new Greeting(lakeId, self)));
   }
 
   private static void write(Channel channel, Message message) {
@@ -220,8 +220,10 @@ public final class TcpTransport implements Transport, AutoCloseable {
         dispatcher.dispatchEncoded(sender, new ByteBufInputStream(frame));
       } else if (context.channel().isOpen()) {
         Greeting greeting = MessageDispatcher.decode(new ByteBufInputStream(frame), Greeting.class);
-        if (greeting.protocolVersion() != PROTOCOL_VERSION || !greeting.lakeId().equals(lakeId)) {
-          throw new IllegalStateException("the peer is of another lake or protocol: " + greeting);
+        if (!greeting.sender().featureLevels().overlaps(self.featureLevels())
+            || !greeting.lakeId().equals(lakeId)) {
+          throw new IllegalStateException(
+              "the peer is of another lake, or shares no feature level: " + greeting);
         }
         sender = greeting.sender();
         ConnectionLimiter.PROCESS.removeChannel(context.channel());

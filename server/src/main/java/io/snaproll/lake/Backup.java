@@ -34,7 +34,8 @@ public record Backup(LakeConfig config, Manifest manifest, List<String> derivedK
 
   public void write(ObjectStore store) throws IOException {
     store.put(
-        PREFIX + SnapshotKeys.format(manifest.snapshotId()), FeatureLevel.encode(FORMAT, this));
+        PREFIX + SnapshotKeys.format(manifest.snapshotId()),
+        FeatureLevel.encode(FORMAT, FeatureLevel.resolve(config, manifest.rules()), this));
   }
 
   /**

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(value = Command.CommitEvents.class, name = "commit_events"),
   @JsonSubTypes.Type(value = Command.SetRules.class, name = "set_rules"),
+  @JsonSubTypes.Type(value = Command.RaiseFeatureLevel.class, name = "raise_feature_level"),
   @JsonSubTypes.Type(value = Command.Barrier.class, name = "barrier"),
   @JsonSubTypes.Type(value = Command.ClaimLeadership.class, name = "claim_leadership"),
   @JsonSubTypes.Type(value = Command.AddMember.class, name = "add_member"),
@@ -96,6 +97,12 @@ public sealed interface Command {
 
   /** Replaces the rules for the commands that follow, in this entry too. */
   record SetRules(LogRules rules) implements Command {}
+
+  /**
+   * Raises the {@link FeatureLevel} for the commands that follow, unless a member or a missing node
+   * does not support it. From feature level 4.
+   */
+  record RaiseFeatureLevel(int featureLevel) implements Command {}
 
   /** Changes nothing. Its entry shows that no entry with an earlier commit time is in flight. */
   record Barrier() implements Command {}

@@ -47,11 +47,18 @@ public final class CommitLog {
   /**
    * Returns true if {@code entry} is now durably part of the log. After false or an exception the
    * caller learns the log's content by reading it; the entry may turn out to be there.
+   *
+   * @param featureLevel that of the state before {@code entry}
    */
-  public boolean tryAppend(LogEntry entry) throws IOException {
+  public boolean tryAppend(LogEntry entry, int featureLevel) throws IOException {
     return store.putIfAbsent(
-            getEntryKey(entry.snapshotId()), FeatureLevel.encode(ENTRY_FORMAT, entry))
+            getEntryKey(entry.snapshotId()), FeatureLevel.encode(ENTRY_FORMAT, featureLevel, entry))
         && readBoundary() < entry.snapshotId();
+  }
+
+  /** Like {@link #tryAppend(LogEntry, int)}, for a lake whose level was never raised. */
+  public boolean tryAppend(LogEntry entry) throws IOException {
+    return tryAppend(entry, FeatureLevel.resolveInitial(config));
   }
 
   /** Reads up to {@code maxCount} durable entries; returns null if the first one has expired. */
@@ -165,7 +172,7 @@ public final class CommitLog {
     ManifestWriter.write(
         store,
         MANIFEST_PREFIX + SnapshotKeys.format(manifest.snapshotId()),
-        new StoredFormat(MANIFEST_FORMAT, FeatureLevel.CURRENT),
+        new StoredFormat(MANIFEST_FORMAT, FeatureLevel.resolve(config, manifest.rules())),
         manifest);
   }
 

@@ -1,25 +1,37 @@
 package io.snaproll.lake;
 
+import static io.snaproll.lake.FeatureLevelRange.SUPPORTED;
+
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.common.Json;
 import io.snaproll.common.StoredFormat;
 
 /**
  * The version of everything that nodes must agree on: the commands, the rules of {@link LakeState},
- * the meaning of DDL, and the formats of the files that the log references. A release that changes
- * one of them increments {@link #CURRENT}.
+ * the meaning of DDL, the messages between nodes, and the formats of the files in the lake and in a
+ * data directory. A release that changes one of them increments the maximum of {@link
+ * FeatureLevelRange#SUPPORTED}, and makes the change only while {@link LakeState#getFeatureLevel}
+ * is at least that. So nodes of two releases work together, and a node can return to the earlier
+ * release, until a {@link Command.RaiseFeatureLevel}. A message may gain a field or a type without
+ * a new level if its sender does not depend on it, since a receiver ignores what it does not know.
  *
- * <p>A node writes the config, entries and manifests with its level as their format version, and
- * reads those of every level up to its own. So the first entry of a later release is the end of the
- * log for all earlier ones, whatever they would make of its content.
+ * <p>The config, entries, manifests and backups have the lake's level as their format version. So a
+ * raise is the end of the log for every earlier release, whatever it would make of the content.
  */
 public final class FeatureLevel {
-  public static final int CURRENT = 4;
-
   private FeatureLevel() {}
 
-  static byte[] encode(String formatName, Object value) {
-    return Json.encode(new StoredFormat(formatName, CURRENT), value);
+  /** Returns the level at which this release writes a lake that has {@code rules}. */
+  static int resolve(LakeConfig config, LogRules rules) {
+    return Math.max(resolveInitial(config), rules.featureLevel());
+  }
+
+  static int resolveInitial(LakeConfig config) {
+    return Math.max(SUPPORTED.min(), config.featureLevel());
+  }
+
+  static byte[] encode(String formatName, int featureLevel, Object value) {
+    return Json.encode(new StoredFormat(formatName, featureLevel), value);
   }
 
   /** Decodes what {@link #encode} returned in this or an earlier release. */
@@ -31,7 +43,7 @@ public final class FeatureLevel {
   }
 
   static void requireSupported(int featureLevel) {
-    if (featureLevel > CURRENT) {
+    if (featureLevel > SUPPORTED.max()) {
       throw new UnsupportedFeatureLevelException(featureLevel);
     }
   }

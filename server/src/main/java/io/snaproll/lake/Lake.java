@@ -65,7 +65,11 @@ public record Lake(
    * state.
    */
   public LakeConfig publish(Manifest state) throws IOException {
-    byte[] proposed = FeatureLevel.encode(RESTORED_FORMAT, new RestoredState(config, state));
+    byte[] proposed =
+        FeatureLevel.encode(
+            RESTORED_FORMAT,
+            FeatureLevel.resolve(config, state.rules()),
+            new RestoredState(config, state));
     var _ = store.putIfAbsent(RESTORED_KEY, proposed);
     LakeConfig published = finishPublication(store);
     if (published == null) {
@@ -114,7 +118,8 @@ public record Lake(
   }
 
   private void writeConfig() throws IOException {
-    if (!store.putIfAbsent(CONFIG_KEY, FeatureLevel.encode(CONFIG_FORMAT, config))) {
+    byte[] object = FeatureLevel.encode(CONFIG_FORMAT, FeatureLevel.resolveInitial(config), config);
+    if (!store.putIfAbsent(CONFIG_KEY, object)) {
       throw new IOException(store.locate("") + " already holds a lake");
     }
   }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     #ALL_REPLICAS} puts one on every node
  * @param replacedFileGraceMillis how long an event file outlives the pack that replaced it
  * @param restorations those that led to this lake, oldest first; absent at feature level 1
+ * @param featureLevel the first {@link FeatureLevel} of the lake; absent below 4
  */
 public record LakeConfig(
     String lakeId,
@@ -26,11 +27,13 @@ public record LakeConfig(
     long replacedFileGraceMillis,
     String dailyTagZone,
     int dailyTagCount,
-    List<Restoration> restorations) {
+    List<Restoration> restorations,
+    Integer featureLevel) {
   public static final int ALL_REPLICAS = Integer.MAX_VALUE;
 
   public LakeConfig {
     restorations = Objects.requireNonNullElse(restorations, List.of());
+    featureLevel = Objects.requireNonNullElse(featureLevel, 1);
   }
 
   public LakeConfig(
@@ -55,7 +58,8 @@ public record LakeConfig(
         replacedFileGraceMillis,
         dailyTagZone,
         dailyTagCount,
-        List.of());
+        List.of(),
+        FeatureLevelRange.SUPPORTED.max());
   }
 
   public LakeConfig addRestoration(String newLakeId, Restoration restoration) {
@@ -70,7 +74,8 @@ public record LakeConfig(
         replacedFileGraceMillis,
         dailyTagZone,
         dailyTagCount,
-        Stream.concat(restorations.stream(), Stream.of(restoration)).toList());
+        Stream.concat(restorations.stream(), Stream.of(restoration)).toList(),
+        featureLevel);
   }
 
   /** Returns the id that {@code init} chose. Derived files carry it, so a restore can keep them. */

@@ -123,6 +123,11 @@ public final class LakeState {
     return rules;
   }
 
+  /** Returns the {@link FeatureLevel} at which this node must write and send. */
+  public int getFeatureLevel() {
+    return FeatureLevel.resolve(config, rules);
+  }
+
   public CommitTimes getCommitTimes() {
     return commitTimes;
   }
@@ -407,19 +412,15 @@ public final class LakeState {
       case Command.StageErasurePart(ErasurePart part) ->
           erasureParts.stagePart(part, entry.logTimeMillis());
       case Command.CommitEvents events -> commitEvents(events, entry, files);
-      case Command.SetRules(LogRules newRules) -> {
-        FeatureLevel.requireSupported(newRules.featureLevel());
-        cursors.applyRules(rules, newRules);
-        rules = newRules;
-        yield new Outcome.Applied();
-      }
+      case Command.SetRules(LogRules newRules) -> setRules(newRules);
+      case Command.RaiseFeatureLevel(int featureLevel) -> raiseFeatureLevel(featureLevel);
       case Command.Barrier _, Command.PinBeforeExpiry _, Command.LimitExpiry _ ->
           new Outcome.Applied();
       case Command.SetSilentTransactions update -> {
         silentTransactions = update.snapshotIdsByIncarnation();
         yield new Outcome.Applied();
       }
-      case Command.MembershipChange change -> membershipRules.execute(change);
+      case Command.MembershipChange change -> membershipRules.execute(change, rules.featureLevel());
       case Command.HoldChange change -> holdRules.execute(change, entry);
       case Command.FileChange change ->
           fileRules.execute(change, entry, getGraceEndLogTime(entry), this::listFilePins);
@@ -439,6 +440,21 @@ public final class LakeState {
       case Command.FinishSplit(int newBucketId) ->
           schemaChanges.finishSplit(newBucketId, entry.snapshotId());
     };
+  }
+
+  private Outcome setRules(LogRules newRules) {
+    FeatureLevel.requireSupported(newRules.featureLevel());
+    cursors.applyRules(rules, newRules);
+    rules = newRules;
+    return new Outcome.Applied();
+  }
+
+  private Outcome raiseFeatureLevel(int featureLevel) {
+    if (featureLevel <= rules.featureLevel()) {
+      return new Outcome.Applied();
+    }
+    Outcome refusal = membershipRules.findRaiseRefusal(featureLevel);
+    return refusal != null ? refusal : setRules(rules.withFeatureLevel(featureLevel));
   }
 
   private Outcome changeSchema(Command.ChangeSchema change, LogEntry entry) {

@@ -44,16 +44,30 @@ public record LogRules(
 
   private static final int MAX_LOAD_CURSOR_COUNT = 10_000;
 
-  /** What this release records when it leads. A limit can change without a new feature level. */
+  /**
+   * What this release records when it leads, except that it keeps the lake's level. A limit can
+   * change without a new feature level.
+   */
   public static final LogRules CURRENT =
       new LogRules(
-          FeatureLevel.CURRENT,
+          FeatureLevelRange.SUPPORTED.max(),
           INITIAL.maxSchemaChangeCount,
           INITIAL.maxIdempotencyKeyCount,
           INITIAL.idempotencyKeyLifetimeMillis,
           MAX_LOAD_CURSOR_COUNT,
           INITIAL.maxHoldCount,
           INITIAL.pinLimits);
+
+  public LogRules withFeatureLevel(int newFeatureLevel) {
+    return new LogRules(
+        newFeatureLevel,
+        maxSchemaChangeCount,
+        maxIdempotencyKeyCount,
+        idempotencyKeyLifetimeMillis,
+        maxLoadCursorCount,
+        maxHoldCount,
+        pinLimits);
+  }
 
   /** From feature level 3, a principal's first pin has the admins' limit of snapshots. */
   @Nullable String findPinExcess(Principal owner, long snapshotId, Collection<Hold> pins) {

@@ -48,7 +48,7 @@ final class ManifestReader implements ObjectStore.PartSource {
   }
 
   private Manifest decode(StoredFormat format) throws IOException {
-    if (format.version() > FeatureLevel.CURRENT) {
+    if (format.version() > FeatureLevelRange.SUPPORTED.max()) {
       verifyRemainingParts();
       throw new UnsupportedFeatureLevelException(format.version());
     }

@@ -11,6 +11,7 @@ import java.util.Objects;
  * @param incarnation a random number that tells this run from others with the same {@code nodeId}
  * @param port the HTTP port; cluster traffic uses the next one
  * @param region groups the readers that share one stream from the core
+ * @param featureLevels those of its release
  */
 public record Member(
     String nodeId,
@@ -19,7 +20,8 @@ public record Member(
     int port,
     List<Role> roles,
     boolean https,
-    String region) {
+    String region,
+    FeatureLevelRange featureLevels) {
   public static final String DEFAULT_REGION = "default";
 
   /** The stages of the data flow that a node can run. */
@@ -29,9 +31,22 @@ public record Member(
     SERVE
   }
 
-  /** Release 1 stored no region. */
+  /** Release 1 stored no region, and releases 1 to 3 no feature levels. */
   public Member {
     region = Objects.requireNonNullElse(region, DEFAULT_REGION);
+    featureLevels = Objects.requireNonNullElse(featureLevels, FeatureLevelRange.UNADVERTISED);
+  }
+
+  /** Describes a process of this release. */
+  public Member(
+      String nodeId,
+      long incarnation,
+      String host,
+      int port,
+      List<Role> roles,
+      boolean https,
+      String region) {
+    this(nodeId, incarnation, host, port, roles, https, region, FeatureLevelRange.SUPPORTED);
   }
 
   public Member(String nodeId, long incarnation, String host, int port, List<Role> roles) {

@@ -5,6 +5,6 @@ public final class UnsupportedFeatureLevelException extends RuntimeException {
   UnsupportedFeatureLevelException(int featureLevel) {
     super(
         "the lake has feature_level=%d, and this release supports up to %d; run a later release"
-            .formatted(featureLevel, FeatureLevel.CURRENT));
+            .formatted(featureLevel, FeatureLevelRange.SUPPORTED.max()));
   }
 }

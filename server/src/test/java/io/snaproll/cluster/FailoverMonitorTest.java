@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitLog;
-import io.snaproll.lake.FeatureLevel;
+import io.snaproll.lake.FeatureLevelRange;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfigs;
 import io.snaproll.lake.LogEntry;
@@ -50,7 +50,8 @@ class FailoverMonitorTest {
       Cluster node = cluster.startNode(lake);
 
       assertThat(node.ownMembership().isLeader()).isTrue();
-      assertThat(node.state().getRules().featureLevel()).isEqualTo(FeatureLevel.CURRENT);
+      assertThat(node.state().getRules().featureLevel())
+          .isEqualTo(FeatureLevelRange.SUPPORTED.max());
     } finally {
       executor.shutdownNow();
       executor.close();

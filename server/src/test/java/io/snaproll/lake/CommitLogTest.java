@@ -71,7 +71,7 @@ class CommitLogTest {
 
   @Test
   void decidesByTheLimitsInTheLogAlsoAfterAManifest() throws IOException {
-    LogRules rules = new LogRules(FeatureLevel.CURRENT, 0, 0, 0, 0, 1, List.of());
+    LogRules rules = new LogRules(FeatureLevelRange.SUPPORTED.max(), 0, 0, 0, 0, 1, List.of());
     log.tryAppend(createCommandEntry(1, new Command.SetRules(rules)));
     log.tryAppend(createCommandEntry(2, new Command.CreateTag("first", null)));
     log.writeManifest(log.loadLatestState().toManifest());
@@ -90,7 +90,7 @@ class CommitLogTest {
     "manifests/0000000000000001,manifest"
   })
   void refusesAnObjectOfALaterFeatureLevel(String key, String formatName) throws IOException {
-    int featureLevel = FeatureLevel.CURRENT + 1;
+    int featureLevel = FeatureLevelRange.SUPPORTED.max() + 1;
     store.put(key, new StoredFormat(formatName, featureLevel).wrap(new byte[1]));
 
     assertThatExceptionOfType(UnsupportedFeatureLevelException.class)
@@ -100,7 +100,7 @@ class CommitLogTest {
 
   @Test
   void appliesNothingOfAPushedEntryOfALaterFeatureLevel() throws IOException {
-    LogRules rules = new LogRules(FeatureLevel.CURRENT + 1, 1, 1, 1, 1, 1, List.of());
+    LogRules rules = new LogRules(FeatureLevelRange.SUPPORTED.max() + 1, 1, 1, 1, 1, 1, List.of());
     List<Proposal> proposals =
         List.of(
             new Proposal(1, 0, new Command.SetRules(rules)),

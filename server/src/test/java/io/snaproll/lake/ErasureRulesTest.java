@@ -115,7 +115,7 @@ class ErasureRulesTest {
     apply(new Command.StageErasurePart(queued));
     apply(createStart(queued));
     apply(new Command.StageErasurePart(queued));
-    byte[] stored = FeatureLevel.encode("manifest", state.toManifest());
+    byte[] stored = FeatureLevel.encode("manifest", state.getFeatureLevel(), state.toManifest());
     state =
         new LakeState(
             CONFIG,

@@ -126,7 +126,7 @@ final class LongHistoryTest {
       nanos = 0;
       commitEvents(MEASURED_ENTRY_COUNT);
       return new Cost(
-          FeatureLevel.encode("manifest", state.toManifest()).length,
+          FeatureLevel.encode("manifest", state.getFeatureLevel(), state.toManifest()).length,
           allocatedBytes / MEASURED_ENTRY_COUNT,
           nanos / MEASURED_ENTRY_COUNT);
     }

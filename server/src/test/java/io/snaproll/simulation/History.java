@@ -8,7 +8,7 @@ import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Erasures;
-import io.snaproll.lake.FeatureLevel;
+import io.snaproll.lake.FeatureLevelRange;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.LogEntry;
@@ -36,7 +36,7 @@ import java.util.Set;
  */
 final class History implements Storage.Listener {
   private static final StoredFormat ENTRY_FORMAT =
-      new StoredFormat("log-entry", FeatureLevel.CURRENT);
+      new StoredFormat("log-entry", FeatureLevelRange.SUPPORTED.max());
 
   /** Receives the events of each new snapshot, by table and then in event order. */
   interface CommitListener {

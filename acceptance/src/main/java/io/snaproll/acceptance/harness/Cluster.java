@@ -122,8 +122,8 @@ public final class Cluster implements Deployment {
 
   /** Runs {@code snaproll verify} against the first serving node. */
   public Launcher.Result runVerify(Object... extraArguments) {
-    ApiClient client = getNodes("serve").getFirst().getClient();
-    return Launcher.runVerify(lakeUri, client, List.of(extraArguments));
+    Node node = getNodes("serve").getFirst();
+    return Launcher.runVerify(node.getScript(), lakeUri, node.getClient(), List.of(extraArguments));
   }
 
   @Override

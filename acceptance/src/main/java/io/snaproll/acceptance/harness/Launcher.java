@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Launcher {
   public static final Path ROOT_DIRECTORY = findRootDirectory();
+  public static final Path SCRIPT = ROOT_DIRECTORY.resolve("bin/snaproll");
   public static final Path MARKETPLACE_SCHEMA = ROOT_DIRECTORY.resolve("examples/marketplace.sql");
   public static final String TOKEN_VARIABLE = "SNAPROLL_TOKEN";
 
@@ -54,7 +55,12 @@ public final class Launcher {
 
   /** Starts a command in the background and appends its output to {@code logFile}. */
   public static Process startCommand(List<String> javaOptions, Path logFile, List<?> arguments) {
-    ProcessBuilder command = buildCommand(javaOptions, arguments);
+    return startCommand(SCRIPT, javaOptions, logFile, arguments);
+  }
+
+  static Process startCommand(
+      Path script, List<String> javaOptions, Path logFile, List<?> arguments) {
+    ProcessBuilder command = buildCommand(script, javaOptions, arguments);
     command.environment().putAll(new FakeClock(logFile).getEnvironment());
     return startProcess(
         command
@@ -65,6 +71,11 @@ public final class Launcher {
 
   public static Result runCommand(Object... arguments) {
     return runCommandWithJavaOptions(SMALL_JVM_OPTIONS, List.of(arguments));
+  }
+
+  /** Like {@link #runCommand}, with the {@code bin/snaproll} of another release. */
+  public static Result runScript(Path script, Object... arguments) {
+    return runToCompletion(buildCommand(script, SMALL_JVM_OPTIONS, List.of(arguments)));
   }
 
   static Result runCommandWithJavaOptions(List<String> javaOptions, List<?> arguments) {
@@ -78,11 +89,11 @@ public final class Launcher {
   }
 
   /** Runs {@code snaproll verify} with the URL and the token of {@code client}. */
-  static Result runVerify(String lakeUri, ApiClient client, List<?> extraArguments) {
+  static Result runVerify(Path script, String lakeUri, ApiClient client, List<?> extraArguments) {
     List<Object> arguments =
         new ArrayList<>(List.of("verify", "--lake", lakeUri, "--url", client.getUrl()));
     arguments.addAll(extraArguments);
-    ProcessBuilder command = buildCommand(SMALL_JVM_OPTIONS, arguments);
+    ProcessBuilder command = buildCommand(script, SMALL_JVM_OPTIONS, arguments);
     command.environment().compute(TOKEN_VARIABLE, (_, _) -> client.getToken());
     return runToCompletion(command);
   }
@@ -130,8 +141,13 @@ public final class Launcher {
   }
 
   private static ProcessBuilder buildCommand(List<String> javaOptions, List<?> arguments) {
+    return buildCommand(SCRIPT, javaOptions, arguments);
+  }
+
+  private static ProcessBuilder buildCommand(
+      Path script, List<String> javaOptions, List<?> arguments) {
     List<String> command = new ArrayList<>();
-    command.add(ROOT_DIRECTORY.resolve("bin/snaproll").toString());
+    command.add(script.toString());
     arguments.forEach(argument -> command.add(argument.toString()));
     ProcessBuilder builder = new ProcessBuilder(command);
     builder.environment().put("JAVA_OPTS", String.join(" ", javaOptions));

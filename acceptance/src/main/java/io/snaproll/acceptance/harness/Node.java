@@ -22,6 +22,7 @@ public final class Node implements Endpoint, AutoCloseable {
   private final List<String> javaOptions;
   private final List<Object> arguments;
   private final ApiClient client;
+  private Path script = Launcher.SCRIPT;
   private @Nullable Process process;
 
   Node(
@@ -64,6 +65,15 @@ public final class Node implements Endpoint, AutoCloseable {
     arguments.addAll(List.of(extraArguments));
   }
 
+  /** Sets the {@code bin/snaproll} of the next start. */
+  public void setScript(Path script) {
+    this.script = script;
+  }
+
+  Path getScript() {
+    return script;
+  }
+
   public Path getDataDirectory() {
     return dataDirectory;
   }
@@ -74,7 +84,7 @@ public final class Node implements Endpoint, AutoCloseable {
   }
 
   public void startProcess() {
-    process = Launcher.startCommand(javaOptions, logFile, arguments);
+    process = Launcher.startCommand(script, javaOptions, logFile, arguments);
   }
 
   /** Waits for {@code /health/ready}; fails at once if the process has exited. */

@@ -71,7 +71,8 @@ public final class RunningCluster implements Deployment {
   @Override
   public Optional<Launcher.Result> verifyLake() {
     ApiClient client = getNodes("serve").getFirst().getClient();
-    return Optional.ofNullable(lakeUri).map(uri -> Launcher.runVerify(uri, client, List.of()));
+    return Optional.ofNullable(lakeUri)
+        .map(uri -> Launcher.runVerify(Launcher.SCRIPT, uri, client, List.of()));
   }
 
   @Override

@@ -92,6 +92,11 @@ public final class HistoryStatistics {
     return heldAnswerCount;
   }
 
+  /** Counts the session reads that a node refused while no fault targeted it. */
+  public long countRefusedQueries() {
+    return periods.stream().mapToLong(period -> period.refusedCount).sum();
+  }
+
   private void addAnswer(long timeMillis, ReadAnswered answer) {
     tileCount += answer.read().tiles().size();
     if (answer.read().selector() instanceof Read.Exactly exactly) {

@@ -128,6 +128,7 @@ public final class ApiRouter {
         new DrainEndpoints(cluster.lake(), cluster.log(), cluster.proposer(), cluster.peers());
     PlacementEndpoints placement =
         new PlacementEndpoints(cluster.lake(), cluster.log(), cluster.proposer(), cluster.peers());
+    UpgradeEndpoint upgrades = new UpgradeEndpoint(cluster.proposer(), log::getState);
     RowEndpoint rows =
         new RowEndpoint(
             cluster.lake(), cluster.log(), node.getRowLookups(), node.getSnapshotSelector());
@@ -266,6 +267,7 @@ public final class ApiRouter {
                 (request, _) -> placement.getPlacement(request.context().get()).toFuture()),
             new Route(
                 PUT, "/v1/placement", ADMINISTER, (request, _) -> placement.setReplicas(request)),
+            new Route(POST, "/v1/upgrade", ADMINISTER, (_, _) -> upgrades.raiseFeatureLevel()),
             new Route(
                 GET,
                 "/v1/status",

@@ -36,7 +36,8 @@ final class StatusEndpoints {
       List<String> roles,
       String region,
       boolean live,
-      boolean drained) {}
+      boolean drained,
+      int maxFeatureLevel) {}
 
   record ShardStatus(int shardId, String nodeId, long snapshotId) {}
 
@@ -63,6 +64,7 @@ final class StatusEndpoints {
       String nodeId,
       @Nullable String leaderId,
       boolean lakeAvailable,
+      int featureLevel,
       @Nullable String upstreamId,
       long committedSnapshotId,
       @Nullable Long visibleSnapshotId,
@@ -126,6 +128,7 @@ final class StatusEndpoints {
             self.nodeId(),
             findLeaderId(log, peers),
             !health.isLakeDown(),
+            log.getState().getFeatureLevel(),
             upstream == null ? null : upstream.nodeId(),
             committedId,
             visibleId < 0 ? null : visibleId,
@@ -177,6 +180,7 @@ final class StatusEndpoints {
         member.roles().stream().map(role -> role.name().toLowerCase(Locale.ROOT)).toList(),
         member.region(),
         peers.isLive(member),
-        log.getState().getMembership().isDrained(member));
+        log.getState().getMembership().isDrained(member),
+        member.featureLevels().max());
   }
 }

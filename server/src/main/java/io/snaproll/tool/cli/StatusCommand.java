@@ -22,6 +22,7 @@ final class StatusCommand extends BaseCommand {
     Status status = client.fetchStatus();
     PrintWriter out = getOut();
     out.println("leader: " + Objects.requireNonNullElse(status.leaderId(), "none (failover)"));
+    out.println("feature level: " + status.featureLevel());
     out.println("committed snapshot: " + status.committedSnapshotId());
     Long visibleId = status.visibleSnapshotId();
     out.printf(
@@ -42,7 +43,10 @@ final class StatusCommand extends BaseCommand {
           node.live() ? "yes" : "no",
           snapshotIds.getCount(),
           snapshotIds.getCount() == 0 ? "-" : computeLag(status, snapshotIds.getMin()),
-          node.drained() ? "  drained" : "");
+          (node.drained() ? "  drained" : "")
+              + (node.maxFeatureLevel() > status.featureLevel()
+                  ? "  supports feature level " + node.maxFeatureLevel()
+                  : ""));
     }
     for (String nodeId : status.missingNodeIds()) {
       out.printf(

@@ -57,6 +57,7 @@ public final class NodeClient {
       String lakeId,
       String nodeId,
       @Nullable String leaderId,
+      int featureLevel,
       long committedSnapshotId,
       @Nullable Long visibleSnapshotId,
       List<Node> nodes,
@@ -70,7 +71,12 @@ public final class NodeClient {
 
     /** A member of the cluster. */
     public record Node(
-        String nodeId, String url, List<String> roles, boolean live, boolean drained) {}
+        String nodeId,
+        String url,
+        List<String> roles,
+        boolean live,
+        boolean drained,
+        int maxFeatureLevel) {}
 
     /** One replica of a shard. */
     public record Shard(String nodeId, long snapshotId) {}

@@ -174,15 +174,17 @@ final class VerifyCommandTest {
     assertThat(runCommand("status", "--url", getUrl() + "/").requireSuccess())
         .contains("leader: none", "committed snapshot: 9", "visible snapshot: 8 (lag 1)")
         .containsPattern("a +http://a +ingest,serve +yes +2 +3\n")
-        .containsPattern("b +http://b +merge +no +0 +-\n");
+        .containsPattern("b +http://b +merge +no +0 +-  supports feature level 5\n");
   }
 
   private String formatStatus() {
     return """
     {"lake_id":"%s","node_id":"a","leader_id":null,"committed_snapshot_id":9,"visible_snapshot_id":8,
-     "nodes":[{"node_id":"a","url":"http://a","roles":["ingest","serve"],"live":true,"drained":false},
-              {"node_id":"b","url":"http://b","roles":["merge"],"live":false,"drained":false}],
-     "missing_node_ids":[],"stopped_kafka_partitions":[],
+     "nodes":[{"node_id":"a","url":"http://a","roles":["ingest","serve"],"live":true,"drained":false,
+               "max_feature_level":4},
+              {"node_id":"b","url":"http://b","roles":["merge"],"live":false,"drained":false,
+               "max_feature_level":5}],
+     "missing_node_ids":[],"feature_level":4,"stopped_kafka_partitions":[],
      "shards":[{"shard_id":0,"node_id":"a","snapshot_id":8},
                {"shard_id":1,"node_id":"a","snapshot_id":6}]}
     """
