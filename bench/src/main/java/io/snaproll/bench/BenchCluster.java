@@ -138,15 +138,6 @@ record BenchCluster(
     if (options.replicas != null) {
       init.addAll(List.of("--replicas", options.replicas));
     }
-    try {
-      processes.runCommand(init.toArray(String[]::new));
-    } catch (RunFailedException e) {
-      if (!String.valueOf(e.getMessage()).contains("GRANT SELECT")) {
-        throw e;
-      }
-      // The launcher is that of release 1, which refuses GRANT and lets sellers read every view.
-      Files.writeString(schemaFile, Files.readString(schemaFile).replaceAll("(?m)^GRANT .*", ""));
-      processes.runCommand(init.toArray(String[]::new));
-    }
+    processes.runCommand(init.toArray(String[]::new));
   }
 }

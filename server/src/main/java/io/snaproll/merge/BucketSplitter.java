@@ -24,8 +24,7 @@ final class BucketSplitter {
 
   /** Call it when the lake has a checkpoint of the bucket, whose keys take {@code sizeBytes}. */
   void proposeDueStep(long sizeBytes) {
-    // A leader of release 1 does not know the commands.
-    if (proposing || context.log().getState().getRules().featureLevel() == 1) {
+    if (proposing) {
       return;
     }
     BucketLayout layout = context.lake().getBucketLayout();
