@@ -3,11 +3,16 @@ package io.snaproll.rollup;
 import com.google.common.math.LongMath;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.PageSlices.Slice;
+import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
+import it.unimi.dsi.fastutil.ints.IntIterator;
+import it.unimi.dsi.fastutil.ints.IntIterators;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +82,45 @@ final class HeapReader extends TableReader {
             });
     catalog.visitIndexedSeries(filter, batcher::addSeries);
     batcher.flushBatch();
+  }
+
+  @Override
+  public void forEachRowBatch(SeriesFilter filter, boolean descending, Predicate<int[]> action) {
+    IntIterator rows = selectRowsByTime(filter, descending);
+    for (boolean continues = true; continues && rows.hasNext(); ) {
+      continues = action.test(IntIterators.unwrap(rows, SERIES_BATCH_SIZE));
+    }
+  }
+
+  /**
+   * Returns the series of {@link #forEachRowBatch}. A binary heap sorts only those that are read.
+   */
+  IntIterator selectRowsByTime(SeriesFilter filter, boolean descending) {
+    reserveBuffer((long) catalog.countIndexedSeries(filter) * (4 * Integer.BYTES + Long.BYTES));
+    int[] series = selectSeries(filter);
+    recordExaminedSeries(series.length);
+    long[] times = new long[series.length];
+    Arrays.setAll(times, i -> descending ? ~getRowTime(series[i]) : getRowTime(series[i]));
+    IntHeapPriorityQueue positions =
+        new IntHeapPriorityQueue(
+            IntStream.range(0, series.length).toArray(),
+            (left, right) -> Long.compare(times[left], times[right]));
+    return new IntIterator() {
+      @Override
+      public boolean hasNext() {
+        return !positions.isEmpty();
+      }
+
+      @Override
+      public int nextInt() {
+        return series[positions.dequeueInt()];
+      }
+    };
+  }
+
+  long getRowTime(int seriesIndex) {
+    return StoredKeys.toSortableTime(
+        catalog.getValue(layout().findRowTimeDimension(), seriesIndex));
   }
 
   @Override

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,7 @@ final class LayeredReader extends TableReader {
 
   private static final int MAX_SEPARATELY_LOADED_VALUE_COUNT = 64;
 
-  private record ResolvedSeries(
+  record ResolvedSeries(
       int unifiedIndex, byte[] key, DimensionValue[] values, int[] layerIndexes) {}
 
   private final TableBase base;
@@ -73,7 +74,21 @@ final class LayeredReader extends TableReader {
   }
 
   @Override
+  public void forEachRowBatch(SeriesFilter filter, boolean descending, Predicate<int[]> action) {
+    new LayeredRows(this, filter, action).visitByTime(descending);
+  }
+
+  @Override
   public void forEachSeriesBatch(SeriesFilter filter, Consumer<int[]> action) {
+    if (layout().findRowTimeDimension() >= 0) {
+      Predicate<int[]> visitor =
+          batch -> {
+            action.accept(batch);
+            return true;
+          };
+      new LayeredRows(this, filter, visitor).visitAll();
+      return;
+    }
     SeriesBatcher batcher = new SeriesBatcher(batch -> action.accept(retainMatches(batch, filter)));
     if (overlay.catalog().countIndexedSeries(filter) <= SERIES_BATCH_SIZE) {
       int[] newSeries = addOverlaySeries(overlay.selectSeries(filter), new IntArrayList());
@@ -250,6 +265,19 @@ final class LayeredReader extends TableReader {
     int index = base.unifyOverlayIndex(overlay, overlayIndex);
     overlayIndexes.put(index, overlayIndex);
     return index;
+  }
+
+  /** Prepares a series for a scan that reads no key, until {@link #clearResolvedSeries}. */
+  void addResolvedSeries(ResolvedSeries series, int overlayIndex) {
+    resolvedSeries.put(series.unifiedIndex, series);
+    if (overlayIndex != ABSENT) {
+      overlayIndexes.put(series.unifiedIndex, overlayIndex);
+    }
+  }
+
+  void clearResolvedSeries() {
+    resolvedSeries.clear();
+    overlayIndexes.clear();
   }
 
   /** Returns the overlay's index of a selected series, or {@link SegmentTable#ABSENT}. */

@@ -1,15 +1,20 @@
 package io.snaproll.rollup;
 
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import io.snaproll.change.Changes;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.IntFunction;
 
 /**
  * Operations on the series keys of segments. A key is 4 bytes of the hash of the <em>leading</em>
  * dimension's value, that value, and then the other values, so the series of one seller are
- * adjacent. No key of a table is a prefix of another.
+ * adjacent. In a table of current rows the time comes second, in a form that sorts like it. No key
+ * of a table is a prefix of another.
  */
 final class StoredKeys {
   private StoredKeys() {}
@@ -31,8 +36,12 @@ final class StoredKeys {
   static byte[] encodeKey(TableLayout layout, IntFunction<DimensionValue> values) {
     int leading = findLeadingDimension(layout);
     ByteWriter writer = writePrefix(leading < 0 ? DimensionValue.NULL : values.apply(leading));
+    int rowTime = layout.findRowTimeDimension();
+    if (rowTime >= 0) {
+      writer.writeRaw(encodeRowTime(values.apply(rowTime)), 0, Long.BYTES);
+    }
     for (int dimension : layout.seriesDimensions()) {
-      if (dimension != leading) {
+      if (dimension != leading && dimension != rowTime) {
         values.apply(dimension).write(writer);
       }
     }
@@ -51,10 +60,38 @@ final class StoredKeys {
     reader.skip(Integer.BYTES);
     DimensionValue leadingValue = DimensionValue.read(reader);
     int leading = findLeadingDimension(layout);
+    int rowTime = layout.findRowTimeDimension();
+    if (rowTime >= 0) {
+      values[rowTime] = readRowTime(reader);
+    }
     for (int dimension : layout.seriesDimensions()) {
-      values[dimension] = dimension == leading ? leadingValue : DimensionValue.read(reader);
+      if (dimension != rowTime) {
+        values[dimension] = dimension == leading ? leadingValue : DimensionValue.read(reader);
+      }
     }
     return values;
+  }
+
+  /** Returns the {@link #encodePrefix} with which {@code key} starts. */
+  static byte[] copyPrefix(byte[] key) {
+    ByteReader reader = new ByteReader(key, Integer.BYTES);
+    var _ = DimensionValue.read(reader);
+    return Arrays.copyOf(key, reader.position());
+  }
+
+  /** Returns a number that sorts like the time of a row. No column holds NULL's. */
+  static long toSortableTime(DimensionValue time) {
+    return time.isNull() ? Changes.NULL_TIME : time.number();
+  }
+
+  static byte[] encodeRowTime(DimensionValue time) {
+    return Longs.toByteArray(toSortableTime(time) ^ Long.MIN_VALUE);
+  }
+
+  private static DimensionValue readRowTime(ByteReader reader) {
+    long time = ByteBuffer.wrap(reader.array()).getLong(reader.position()) ^ Long.MIN_VALUE;
+    reader.skip(Long.BYTES);
+    return time == Changes.NULL_TIME ? DimensionValue.NULL : DimensionValue.ofNumber(time);
   }
 
   /** Returns the 16 bits by which a segment tells units apart. Stored data depends on them. */

@@ -4,6 +4,7 @@ import static io.snaproll.change.Changes.NULL_TIME;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.MapMaker;
+import io.snaproll.schema.RowKey;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import java.util.List;
@@ -75,6 +76,12 @@ record TableLayout(
     return index == view.timeDimensionIndex() || (totals && index == view.shardDimensionIndex())
         ? -1
         : index;
+  }
+
+  /** Returns the dimension by which the current rows of one shard value are stored, or -1. */
+  int findRowTimeDimension() {
+    RowKey rowKey = view.findRowKey();
+    return rowKey == null || totals ? -1 : rowKey.timeIndex();
   }
 
   /** Returns the start of the page of {@code time}. */

@@ -6,6 +6,7 @@ import io.snaproll.rollup.segment.MissingExtentException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +78,13 @@ public abstract sealed class TableReader permits HeapReader, LayeredReader {
    * all. A batch may be empty, and can be scanned only until {@code action} returns.
    */
   public abstract void forEachSeriesBatch(SeriesFilter filter, Consumer<int[]> action);
+
+  /**
+   * Like {@link #forEachSeriesBatch} for the current rows of one shard value, in the order of their
+   * time, with NULL as the latest. It ends when {@code action} returns false.
+   */
+  public abstract void forEachRowBatch(
+      SeriesFilter filter, boolean descending, Predicate<int[]> action);
 
   /** Returns the matching series that have {@code shardValue} in the shard dimension. */
   public abstract int[] selectSeries(SeriesFilter filter, DimensionValue shardValue);

@@ -14,11 +14,12 @@ public final class TotalsDimensions {
 
   /**
    * Returns false for the shard dimension. In a view with a plan it is also false for a hidden
-   * dimension, and for a BIGINT other than the unit.
+   * dimension, and for a BIGINT other than the unit. Current rows have only their count.
    */
   public static boolean contains(View view, int dimensionIndex) {
     if (dimensionIndex == view.shardDimensionIndex()
-        || dimensionIndex >= view.dimensions().size()) {
+        || dimensionIndex >= view.dimensions().size()
+        || view.findRowKey() != null) {
       return false;
     }
     return view.errorCountIndex() < 0

@@ -76,7 +76,8 @@ final class PlanBinder {
             output.unitDimensionIndex(),
             output.rangeDimensionIndex(),
             firstFlow.accumulatorCount() - 1,
-            output.hasDuplicates());
+            output.hasDuplicates(),
+            null);
     return new View(id, name, query, layout, true);
   }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A materialized view: a filter, a grouping and sums over one table or a join of several. The key
@@ -47,7 +48,8 @@ public final class View {
       int unitDimensionIndex,
       int rangeDimensionIndex,
       int errorCountIndex,
-      boolean hasDuplicates) {}
+      boolean hasDuplicates,
+      @Nullable RowKey rowKey) {}
 
   private final int id;
   private final String name;
@@ -66,7 +68,8 @@ public final class View {
     this.hasGroupLimit = hasGroupLimit;
     output = query.aggregation().projection();
     dimensions = List.copyOf(storedDimensions().subList(0, layout.declaredDimensionCount()));
-    timeDimensionIndex = findTimeDimension(dimensions, layout.shardDimensionIndex());
+    timeDimensionIndex =
+        layout.rowKey() != null ? -1 : findTimeDimension(dimensions, layout.shardDimensionIndex());
   }
 
   private static int findTimeDimension(List<Column> dimensions, int shardDimensionIndex) {
@@ -197,7 +200,15 @@ public final class View {
     return layout.unitDimensionIndex();
   }
 
-  /** Returns the first date or timestamp dimension other than the shard dimension, or -1. */
+  /** Returns null unless the view has the current rows of the table of its name. */
+  public @Nullable RowKey findRowKey() {
+    return layout.rowKey();
+  }
+
+  /**
+   * Returns the first date or timestamp dimension other than the shard dimension, or -1. Current
+   * rows have none, because their times are not buckets.
+   */
   public int timeDimensionIndex() {
     return timeDimensionIndex;
   }

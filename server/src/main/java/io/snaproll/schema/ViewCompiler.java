@@ -60,7 +60,8 @@ final class ViewCompiler {
         id,
         name,
         query,
-        new View.Layout(dimensions.size(), shardDimensionIndex, unitDimensionIndex, -1, -1, false),
+        new View.Layout(
+            dimensions.size(), shardDimensionIndex, unitDimensionIndex, -1, -1, false, null),
         ddlVersion >= SchemaDefinition.GROUP_LIMIT_DDL_VERSION);
   }
 

@@ -34,8 +34,11 @@ public record OrderedRows(Rows rows, int[] order) {
       rows.addRow(rows.addKey(new DimensionValue[0]), 0);
     }
     checkJsonLimit(query, rows.size());
-    OrderedRows result =
-        new OrderedRows(rows, new RowSorter(query.order()).sort(rows, query.limit(), limits));
+    int[] order = new RowSorter(query.order()).sort(rows, query.limit(), limits);
+    if (query.offset() > 0) {
+      order = Arrays.copyOfRange(order, (int) Math.min(query.offset(), order.length), order.length);
+    }
+    OrderedRows result = new OrderedRows(rows, order);
     // An export has no bound, so its reader repeats the rows.
     return query.shape().repeatsRows() && !query.options().csv()
         ? RepeatedRows.repeatAll(query, result)

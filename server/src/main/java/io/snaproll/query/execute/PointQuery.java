@@ -64,6 +64,7 @@ public final class PointQuery {
     boolean hasOneShardValue = filter.listsShardValues() && values.length == 1;
     if (query.options().csv()
         || query.shape().repeatsRows()
+        || query.view().findRowKey() != null
         || (totals == null && !filter.listsShardValues())
         || (!hasOneShardValue && Math.max(1, values.length) > maxSeriesCount)) {
       return null;

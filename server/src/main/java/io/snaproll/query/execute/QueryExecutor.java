@@ -16,6 +16,7 @@ import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.TableReader;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.Measure;
+import io.snaproll.schema.RowKey;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -229,6 +230,8 @@ final class QueryExecutor {
         && !query.isByTime()
         && query.limit() < Long.MAX_VALUE) {
       rankSeries(readers, measure);
+    } else if (query.view().findRowKey() != null && seriesLocal) {
+      readCurrentRows(readers, query.view().findRowKey());
     } else {
       readEachShard(readers);
     }
@@ -253,6 +256,30 @@ final class QueryExecutor {
       dropReader(readers, i);
       if (OrderedRows.exceedsJsonLimit(query, rows.size())) {
         return; // These rows are enough for the merge to refuse the query.
+      }
+    }
+  }
+
+  /** Each series is a row, so the limit is applied after each batch. */
+  private void readCurrentRows(TableReader[] readers, RowKey rowKey) {
+    RowOrder.Key timeKey = RowPage.findTimeOrder(query, rowKey);
+    for (int i = 0; i < readers.length; i++) {
+      TableReader reader = readers[i];
+      if (timeKey == null) {
+        reader.forEachSeriesBatch(filter, batch -> addCompleteRows(reader, batch));
+      } else {
+        RowPage page = new RowPage(reader, rowKey, query.limit());
+        reader.forEachRowBatch(
+            filter,
+            timeKey.descending(),
+            batch -> {
+              addCompleteRows(reader, batch);
+              return !page.isCompleteAfter(batch, rows.size());
+            });
+      }
+      dropReader(readers, i);
+      if (OrderedRows.exceedsJsonLimit(query, rows.size())) {
+        return;
       }
     }
   }

@@ -1,8 +1,12 @@
 package io.snaproll.query.plan;
 
 import com.google.common.base.Ascii;
+import io.snaproll.schema.View;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +23,8 @@ record Parameter(
     MEASURES,
     ORDER_BY,
     LIMIT,
+    /** Only for current rows. */
+    OFFSET,
     MIN_SNAPSHOT,
     SNAPSHOT,
     TAG,
@@ -27,20 +33,40 @@ record Parameter(
     FILTER
   }
 
+  private static final Set<String> KIND_NAMES =
+      Arrays.stream(Kind.values())
+          .filter(kind -> kind != Kind.FILTER)
+          .map(kind -> Ascii.toLowerCase(kind.name()))
+          .collect(Collectors.toUnmodifiableSet());
+
+  /** A table's column may have the name of a parameter, and its equality then has a suffix. */
+  static String formatFilterName(View view, String dimensionName, FilterOperator operator) {
+    if (operator != FilterOperator.EQUAL) {
+      return dimensionName + operator.suffix;
+    }
+    return view.findRowKey() != null && KIND_NAMES.contains(dimensionName)
+        ? dimensionName + ".eq"
+        : dimensionName;
+  }
+
   /**
    * Returns the parameters by the length of their name; of two equal names the first counts. A view
    * of sums may have a dimension named {@code measures}, so filters come first.
    */
-  static Parameter[][] listByNameLength(List<ResultColumn> dimensions) {
+  static Parameter[][] listByNameLength(View view, List<ResultColumn> dimensions) {
     List<Parameter> parameters = new ArrayList<>();
     for (FilterOperator operator : FilterOperator.values()) {
       for (ResultColumn dimension : dimensions) {
         parameters.add(
-            new Parameter(dimension.name() + operator.suffix, Kind.FILTER, dimension, operator));
+            new Parameter(
+                formatFilterName(view, dimension.name(), operator),
+                Kind.FILTER,
+                dimension,
+                operator));
       }
     }
     for (Kind kind : Kind.values()) {
-      if (kind != Kind.FILTER) {
+      if (kind != Kind.FILTER && (kind != Kind.OFFSET || view.findRowKey() != null)) {
         parameters.add(
             new Parameter(Ascii.toLowerCase(kind.name()), kind, null, FilterOperator.EQUAL));
       }

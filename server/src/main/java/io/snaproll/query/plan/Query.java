@@ -204,7 +204,12 @@ public final class Query {
     return shape.order();
   }
 
-  /** Returns Long.MAX_VALUE if there is no limit. */
+  /** Returns the number of rows that the result omits at its start. An export omits none. */
+  public long offset() {
+    return shape.offset();
+  }
+
+  /** Returns the rows to read, including the {@link #offset}, or Long.MAX_VALUE for all. */
   public long limit() {
     return limit;
   }

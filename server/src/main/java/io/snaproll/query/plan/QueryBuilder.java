@@ -1,5 +1,6 @@
 package io.snaproll.query.plan;
 
+import com.google.common.math.LongMath;
 import io.snaproll.access.RowFilter;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.common.RequestException;
@@ -30,6 +31,7 @@ public final class QueryBuilder {
   private @Nullable String measures;
   private String orderBy = "";
   private long limit = Long.MAX_VALUE;
+  private long offset;
   private long minSnapshot;
   private OptionalLong snapshot = OptionalLong.empty();
   private Optional<String> tag = Optional.empty();
@@ -72,6 +74,7 @@ public final class QueryBuilder {
         case MEASURES -> measures = new String(text, start, end - start);
         case ORDER_BY -> orderBy = new String(text, start, end - start);
         case LIMIT -> limit = parseCount(text, start, end);
+        case OFFSET -> offset = parseCount(text, start, end);
         case MIN_SNAPSHOT -> minSnapshot = parseCount(text, start, end);
         case SNAPSHOT -> snapshot = OptionalLong.of(parseCount(text, start, end));
         case TAG -> tag = Optional.of(parseTag(new String(text, start, end - start)));
@@ -123,7 +126,13 @@ public final class QueryBuilder {
 
   /** Builds the query of the added parameters. */
   Query build() {
-    return build(new ShapeSpec.Text(groupBy, measures, orderBy), limit);
+    if (csv && offset > 0) {
+      throw createError(
+          "offset", Long.toString(offset), "format=csv has no pages; omit one of them");
+    }
+    return build(
+        new ShapeSpec.Text(groupBy, measures, orderBy, offset),
+        LongMath.saturatedAdd(offset, limit));
   }
 
   /**

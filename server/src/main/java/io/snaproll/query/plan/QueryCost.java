@@ -22,6 +22,7 @@ public final class QueryCost {
   static boolean isScan(Query query) {
     return query.options().csv()
         || query.shape().repeatsRows()
+        || query.view().findRowKey() != null
         || estimateSeriesCount(query) > computeMaxSeriesCount(query);
   }
 

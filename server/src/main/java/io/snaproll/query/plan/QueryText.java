@@ -15,21 +15,23 @@ import org.jspecify.annotations.Nullable;
  * nodes.
  */
 final class QueryText {
+  private final View view;
   private final StringBuilder text;
 
-  private QueryText(String prefix) {
+  private QueryText(View view, String prefix) {
+    this.view = view;
     text = new StringBuilder(160).append(prefix);
   }
 
   /** Of the read options it keeps only the format, because a sender names the snapshot itself. */
   static String format(Query query) {
     View view = query.view();
-    QueryText writer = new QueryText(view.name() + query.shape().parameterText());
+    QueryText writer = new QueryText(view, view.name() + query.shape().parameterText());
     for (int i = 0; i < view.dimensions().size(); i++) {
       writer.appendFilter(view.dimensions().get(i), query.filters()[i]);
     }
     if (query.limit() < Long.MAX_VALUE) {
-      writer.text.append("&limit=").append(query.limit());
+      writer.text.append("&limit=").append(query.limit() - query.offset());
     }
     return writer.text.append(query.options().csv() ? "&format=csv" : "").toString();
   }
@@ -85,6 +87,8 @@ final class QueryText {
   }
 
   private StringBuilder appendName(Column dimension, FilterOperator operator) {
-    return text.append('&').append(dimension.name()).append(operator.suffix).append('=');
+    return text.append('&')
+        .append(Parameter.formatFilterName(view, dimension.name(), operator))
+        .append('=');
   }
 }

@@ -2,8 +2,10 @@ package io.snaproll.query.plan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import io.snaproll.common.RequestException;
 import io.snaproll.rollup.DimensionFilter;
+import io.snaproll.schema.RowKey;
 import io.snaproll.schema.View;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /**
- * All that follows from a query's {@code group_by}, {@code measures} and {@code order_by}.
- * Immutable, and shared by the queries that have the same {@link ShapeSpec}.
+ * All that follows from a query's {@code group_by}, {@code measures}, {@code order_by} and {@code
+ * offset}. Immutable, and shared by the queries that have the same {@link ShapeSpec}.
  *
  * @param keyDimensions the {@code group_by} dimensions other than the time, which form a row's key
  * @param keyPositions for each stored dimension of the view, its index in {@code keyDimensions} or
@@ -29,6 +31,7 @@ public record ResultShape(
     int[] keyDimensions,
     int[] keyPositions,
     RowOrder order,
+    long offset,
     boolean repeatsRows,
     byte[] jsonHeader,
     String parameterText) {
@@ -39,7 +42,11 @@ public record ResultShape(
    */
   static ResultShape of(ViewColumns columns, ShapeSpec spec) {
     return switch (spec) {
-      case ShapeSpec.Text(String groupByText, String measuresText, String orderByText) -> {
+      case ShapeSpec.Text(
+              String groupByText,
+              String measuresText,
+              String orderByText,
+              long offset) -> {
         List<ResultColumn> groupBy =
             groupByText == null ? columns.dimensions() : parseGroupBy(columns, groupByText);
         List<ResultColumn> measures =
@@ -48,12 +55,12 @@ public record ResultShape(
           throw QueryBuilder.createError(
               "group_by", "", "without a measure the result has no column");
         }
-        yield create(
-            columns,
-            groupBy,
-            measures,
-            parseOrderBy(columns, groupBy, measures, orderByText),
-            groupByText != null);
+        List<RowOrder.Key> orderBy = parseOrderBy(columns, groupBy, measures, orderByText);
+        RowKey rowKey = columns.view().findRowKey();
+        if (rowKey != null && groupByText == null) {
+          appendRowKey(columns, rowKey, orderBy);
+        }
+        yield create(columns, groupBy, measures, orderBy, offset, groupByText != null);
       }
       case ShapeSpec.Columns(
               List<Integer> groupBy,
@@ -70,6 +77,7 @@ public record ResultShape(
                           new RowOrder.Key(
                               columns.getColumn(order.columnIndex()), order.descending()))
                   .toList(),
+              0,
               isGrouped);
     };
   }
@@ -88,6 +96,7 @@ public record ResultShape(
       List<ResultColumn> groupBy,
       List<ResultColumn> measures,
       List<RowOrder.Key> orderBy,
+      long offset,
       boolean isGrouped) {
     boolean repeatsRows = !isGrouped && columns.view().hasDuplicates();
     RowLayout layout = RowLayout.of(columns.view(), groupBy, measures);
@@ -107,13 +116,26 @@ public record ResultShape(
         keyDimensions,
         keyPositions,
         new RowOrder(orderBy, groupBy),
+        offset,
         repeatsRows,
         formatJsonHeader(List.of(layout.columns())),
         (repeatsRows ? "?measures=" : "?group_by=" + ResultColumn.joinNames(groupBy))
             + formatOrder(orderBy)
+            + (offset == 0 ? "" : "&offset=" + offset)
             + (measures.equals(columns.measures())
                 ? ""
                 : "&measures=" + ResultColumn.joinNames(measures)));
+  }
+
+  /** Current rows follow their shard column, their time and their primary key. */
+  private static void appendRowKey(ViewColumns columns, RowKey rowKey, List<RowOrder.Key> orderBy) {
+    List<Integer> indexes = Lists.newArrayList(rowKey.sortIndexes().getFirst(), rowKey.timeIndex());
+    indexes.addAll(rowKey.primaryKeyIndexes());
+    for (int index : indexes) {
+      if (orderBy.stream().noneMatch(key -> key.column().index() == index)) {
+        orderBy.add(new RowOrder.Key(columns.getColumn(index), false));
+      }
+    }
   }
 
   private static String formatOrder(List<RowOrder.Key> orderBy) {

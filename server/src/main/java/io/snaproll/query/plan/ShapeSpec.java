@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The grouping, the measures and the order that a caller asks for. Immutable. */
 public sealed interface ShapeSpec {
-  /** The values of the three parameters; null means every dimension, or every measure. */
-  record Text(@Nullable String groupBy, @Nullable String measures, String orderBy)
+  /** The values of the four parameters; null means every dimension, or every measure. */
+  record Text(@Nullable String groupBy, @Nullable String measures, String orderBy, long offset)
       implements ShapeSpec {}
 
   /**

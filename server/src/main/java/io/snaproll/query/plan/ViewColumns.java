@@ -33,7 +33,7 @@ record ViewColumns(
         dimensions,
         measures,
         columnsByName,
-        Parameter.listByNameLength(dimensions),
+        Parameter.listByNameLength(view, dimensions),
         new ConcurrentHashMap<>(),
         shapeBudget);
   }
