@@ -1,17 +1,8 @@
 package io.snaproll.lake.datafile;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.hash.Hashing;
-import dev.hardwood.internal.thrift.FileMetaDataWriter;
-import dev.hardwood.internal.thrift.ThriftCompactWriter;
-import dev.hardwood.metadata.ColumnChunk;
-import dev.hardwood.metadata.ColumnOrder;
-import dev.hardwood.metadata.FileMetaData;
-import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.schema.FileSchema;
-import io.snaproll.common.ByteWriter;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
 import io.snaproll.runtime.ArrayFootprint;
@@ -19,24 +10,15 @@ import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
 
 /**
  * Builds one Parquet file, in memory unless it is large, where only the open row group is not
  * encoded. It holds no thread or handle, so it can be abandoned. One thread at a time may use it.
- *
- * <p>The file is assembled from Hardwood's internal encoders, because its public writer costs
- * several times as much; see journal/write-path.md.
  */
 final class EventFileWriter {
-  private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
-  private static final String CREATED_BY = "snaproll";
-  private static final int PARQUET_VERSION = 2;
 
   /** A decoded column with its header fits 512 KiB; see {@link ArrayFootprint}. */
   private static final int MAX_ROW_GROUP_ROW_COUNT = (64 << 10) - 2;
@@ -61,16 +43,12 @@ final class EventFileWriter {
   private final Table table;
   private final int columnCount;
   private final FileLayout layout;
-  private final FileSchema schema;
-  private final ByteWriter file;
-  private final List<RowGroup> rowGroups = new ArrayList<>();
+  private final ParquetOutput file;
   private final RowBatch openRows;
   private final LongArrayList openOrigins;
   private final CRC32C checksum = new CRC32C();
-  private long takenBytes;
   private boolean hasFooter;
   private long openBytes;
-  private long encodedRowCount;
   private long decodedBytes;
 
   /**
@@ -81,12 +59,13 @@ final class EventFileWriter {
     this.table = table;
     this.columnCount = columnCount;
     this.layout = layout;
-    schema = layout.createSchema(table, columnCount);
     int capacity = (int) Math.min(expectedRowCount, estimateGroupRowCount(columnCount));
-    file = new ByteWriter(TYPICAL_FOOTER_BYTES + capacity * TYPICAL_ROW_BYTES);
+    file =
+        new ParquetOutput(
+            layout.listColumns(table, columnCount),
+            TYPICAL_FOOTER_BYTES + capacity * TYPICAL_ROW_BYTES);
     openRows = new RowBatch(table, capacity, i -> i < columnCount);
     openOrigins = new LongArrayList(capacity);
-    write(MAGIC);
   }
 
   /** Estimates the rows of a full row group. */
@@ -152,36 +131,34 @@ final class EventFileWriter {
               key,
               () -> {
                 fillBuffer(source, PART_BYTES);
-                return file.size() == 0 ? null : takePart();
+                return file.getBufferedBytes() == 0 ? null : takePart();
               });
     }
     return new EventFile(
         table.id(),
         key,
-        encodedRowCount,
-        takenBytes,
+        file.getRowCount(),
+        file.getTakenBytes(),
         (int) checksum.getValue(),
         columnCount,
         decodedBytes);
   }
 
   private void fillBuffer(RowSource source, long targetBytes) throws IOException {
-    while (!hasFooter && file.size() < targetBytes) {
+    while (!hasFooter && file.getBufferedBytes() < targetBytes) {
       if (!source.appendNextRows()) {
         if (openRows.rowCount() > 0) {
           writeRowGroup();
         }
-        writeFooter();
+        file.writeFooter(Map.of(FileLayout.VERSION_KEY, FileLayout.VERSION));
         hasFooter = true;
       }
     }
   }
 
   private byte[] takePart() {
-    byte[] part = file.toByteArray();
-    file.clear();
+    byte[] part = file.takeBytes();
     checksum.update(part);
-    takenBytes += part.length;
     return part;
   }
 
@@ -191,61 +168,25 @@ final class EventFileWriter {
 
   private void writeRowGroup() {
     int rowCount = openRows.rowCount();
-    List<ColumnChunk> chunks = new ArrayList<>();
     for (int i = 0; i < columnCount; i++) {
-      ColumnChunkWriter writer =
-          new ColumnChunkWriter(
-              file, takenBytes, schema.getColumn(i), openRows.nullArray(i), rowCount);
-      chunks.add(
-          table.columns().get(i).type().isVarchar()
-              ? writer.writeStrings(openRows.bytesArray(i))
-              : writer.writeNumbers(openRows.longArray(i)));
+      if (table.columns().get(i).type().isVarchar()) {
+        file.writeStrings(openRows.bytesArray(i), openRows.nullArray(i), rowCount);
+      } else {
+        file.writeNumbers(openRows.longArray(i), openRows.nullArray(i), rowCount);
+      }
     }
+    boolean[] noNulls = openRows.nullArray(table.versionColumnIndex());
     long[] values = new long[rowCount];
     Arrays.setAll(values, i -> openRows.isDeleted(i) ? 1 : 0);
-    addRequiredChunk(chunks, values);
-    addRequiredChunk(chunks, openOrigins.elements());
+    file.writeNumbers(values, noNulls, rowCount);
+    file.writeNumbers(openOrigins.elements(), noNulls, rowCount);
     if (layout == FileLayout.PACKED) {
-      Arrays.setAll(values, i -> encodedRowCount + i);
-      addRequiredChunk(chunks, values);
+      Arrays.setAll(values, i -> file.getRowCount() + i);
+      file.writeNumbers(values, noNulls, rowCount);
     }
-    long sizeBytes = 0;
-    for (ColumnChunk chunk : chunks) {
-      sizeBytes += chunk.metaData().totalUncompressedSize();
-    }
-    rowGroups.add(new RowGroup(chunks, sizeBytes, rowCount));
-    encodedRowCount += rowCount;
+    file.finishRowGroup(rowCount);
     openRows.clear();
     decodedBytes += openBytes;
     openBytes = 0;
-  }
-
-  private void addRequiredChunk(List<ColumnChunk> chunks, long[] values) {
-    int rowCount = openRows.rowCount();
-    boolean[] noNulls = openRows.nullArray(table.versionColumnIndex());
-    chunks.add(
-        new ColumnChunkWriter(file, takenBytes, schema.getColumn(chunks.size()), noNulls, rowCount)
-            .writeNumbers(values));
-  }
-
-  private void writeFooter() {
-    ThriftCompactWriter footer = new ThriftCompactWriter();
-    FileMetaDataWriter.write(
-        footer,
-        new FileMetaData(
-            PARQUET_VERSION,
-            schema.toSchemaElements(),
-            encodedRowCount,
-            rowGroups,
-            Map.of(FileLayout.VERSION_KEY, FileLayout.VERSION),
-            CREATED_BY,
-            Collections.nCopies(schema.getColumnCount(), ColumnOrder.TYPE_DEFINED_ORDER)));
-    write(footer.toByteArray());
-    write(ColumnChunkWriter.toLittleEndian(footer.size(), Integer.BYTES));
-    write(MAGIC);
-  }
-
-  private void write(byte[] bytes) {
-    file.writeRaw(bytes, 0, bytes.length);
   }
 }

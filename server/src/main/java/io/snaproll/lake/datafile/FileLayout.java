@@ -1,18 +1,9 @@
 package io.snaproll.lake.datafile;
 
-import static dev.hardwood.metadata.RepetitionType.OPTIONAL;
-import static dev.hardwood.metadata.RepetitionType.REQUIRED;
-
-import dev.hardwood.metadata.LogicalType;
-import dev.hardwood.metadata.LogicalType.TimeUnit;
-import dev.hardwood.metadata.PhysicalType;
-import dev.hardwood.metadata.RepetitionType;
-import dev.hardwood.schema.FileSchema;
 import io.snaproll.lake.EventFile;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.Table;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The two Parquet layouts of events: the table's columns, {@code _deleted}, and then the columns
@@ -42,42 +33,19 @@ enum FileLayout {
         || table.keyColumnIndexes().contains(columnIndex);
   }
 
-  private static PhysicalType getPhysicalType(ColumnType type) {
-    return switch (type.kind()) {
-      case BOOLEAN -> PhysicalType.BOOLEAN;
-      case SMALLINT, INTEGER, DATE -> PhysicalType.INT32;
-      case BIGINT, DECIMAL, TIMESTAMPTZ, TIMESTAMP -> PhysicalType.INT64;
-      case VARCHAR -> PhysicalType.BYTE_ARRAY;
-    };
-  }
-
-  FileSchema createSchema(Table table, int columnCount) {
-    FileSchema.Builder builder = FileSchema.builder(table.name());
+  ParquetColumns listColumns(Table table, int columnCount) {
+    ParquetColumns columns = new ParquetColumns(table.name());
     for (int i = 0; i < columnCount; i++) {
       Column column = table.columns().get(i);
-      PhysicalType physicalType = getPhysicalType(column.type());
-      RepetitionType repetition = isRequired(table, i) ? REQUIRED : OPTIONAL;
-      builder.addColumn(column.name(), physicalType, repetition, getLogicalType(column.type()));
+      columns.addColumn(column.name(), column.type(), isRequired(table, i), FieldIds.ofColumn(i));
     }
-    builder.addColumn("_deleted", PhysicalType.BOOLEAN, REQUIRED);
+    columns.addColumn("_deleted", ColumnType.BOOLEAN, true, FieldIds.DELETED);
     if (this == SMALL) {
-      builder.addColumn("_request", PhysicalType.INT32, REQUIRED);
+      columns.addColumn("_request", ColumnType.INTEGER, true, FieldIds.REQUEST);
     } else {
-      builder.addColumn("_snapshot_id", PhysicalType.INT64, REQUIRED);
-      builder.addColumn("_ordinal", PhysicalType.INT64, REQUIRED);
+      columns.addColumn("_snapshot_id", ColumnType.BIGINT, true, FieldIds.SNAPSHOT_ID);
+      columns.addColumn("_ordinal", ColumnType.BIGINT, true, FieldIds.ORDINAL);
     }
-    return builder.build();
-  }
-
-  private static @Nullable LogicalType getLogicalType(ColumnType type) {
-    return switch (type.kind()) {
-      case BOOLEAN, INTEGER, BIGINT -> null;
-      case SMALLINT -> LogicalType.intType(Short.SIZE, true);
-      case DECIMAL -> LogicalType.decimal(type.precision(), type.scale());
-      case DATE -> LogicalType.date();
-      case TIMESTAMPTZ -> LogicalType.timestamp(true, TimeUnit.MICROS);
-      case TIMESTAMP -> LogicalType.timestamp(false, TimeUnit.MICROS);
-      case VARCHAR -> LogicalType.string();
-    };
+    return columns;
   }
 }

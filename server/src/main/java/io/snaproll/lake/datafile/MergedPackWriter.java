@@ -68,11 +68,15 @@ public final class MergedPackWriter {
     } else {
       Map<Slice, Slice> copiesBySource = new HashMap<>();
       for (Table table : lake.schema().tables()) {
-        for (List<Slice> slices : groupSlices(segments, table)) {
-          String key = DataKeys.formatPacked(table, level, baseSnapshotId, randomId + files.size());
-          files.add(
-              ParquetConcatenation.write(
-                  lake.store(), slices, key, copiesBySource::put, isCancelled));
+        for (List<Slice> group : groupSlices(segments, table)) {
+          for (List<Slice> slices = group; !slices.isEmpty(); ) {
+            String key =
+                DataKeys.formatPacked(table, level, baseSnapshotId, randomId + files.size());
+            files.add(
+                ParquetConcatenation.write(
+                    lake.store(), slices, key, copiesBySource::put, isCancelled));
+            slices = slices.stream().dropWhile(copiesBySource::containsKey).toList();
+          }
         }
       }
       segments = segments.stream().map(segment -> replaceSlices(segment, copiesBySource)).toList();

@@ -48,6 +48,7 @@ final class ParquetConcatenation implements ObjectStore.PartSource {
   private FileContent sourceContent = new FileContent.Buffered(new byte[0]);
   private long sourceOffset;
   private long sizeBytes;
+  private int sourceCount;
   private boolean finished;
 
   private ParquetConcatenation(
@@ -57,7 +58,10 @@ final class ParquetConcatenation implements ObjectStore.PartSource {
     this.sources = sources.iterator();
   }
 
-  /** Durably writes {@code sources}, which are not empty, and reports each one with its copy. */
+  /**
+   * Durably writes the first of {@code sources} and its successors of the same schema, and reports
+   * each one with its copy.
+   */
   static EventFile write(
       ObjectStore store,
       List<Slice> sources,
@@ -69,7 +73,7 @@ final class ParquetConcatenation implements ObjectStore.PartSource {
     store.putParts(key, content);
     List<Slice> copies = new ArrayList<>();
     long offset = 0;
-    for (Slice source : sources) {
+    for (Slice source : sources.subList(0, content.sourceCount)) {
       EventFile file = source.file();
       EventFile copy =
           new EventFile(
@@ -102,10 +106,7 @@ final class ParquetConcatenation implements ObjectStore.PartSource {
       throw new IOException("the merge was cancelled, because another node has taken it over");
     }
     if (sourceOffset == sourceContent.sizeBytes()) {
-      finished = !sources.hasNext();
-      if (!finished) {
-        openSource(sources.next());
-      }
+      finished = !sources.hasNext() || !tryOpenSource(sources.next());
     }
     byte[] part = finished ? encodeFooter() : readSourcePart();
     checksum.update(part);
@@ -120,14 +121,22 @@ final class ParquetConcatenation implements ObjectStore.PartSource {
     return part;
   }
 
-  private void openSource(Slice source) throws IOException {
-    sourceContent = FileContent.fetch(store, source, FileContent.MAX_BUFFERED_BYTES);
+  /** Returns false for another schema, such as that of a release without field ids. */
+  private boolean tryOpenSource(Slice source) throws IOException {
+    FileContent content = FileContent.fetch(store, source, FileContent.MAX_BUFFERED_BYTES);
+    FileMetaData footer = content.readFooter();
+    if (sourceFooter != null && !sourceFooter.schema().equals(footer.schema())) {
+      return false;
+    }
+    sourceContent = content;
     sourceOffset = 0;
-    sourceFooter = sourceContent.readFooter();
-    for (RowGroup rowGroup : sourceFooter.rowGroups()) {
+    sourceFooter = footer;
+    sourceCount++;
+    for (RowGroup rowGroup : footer.rowGroups()) {
       List<ColumnChunk> chunks = rowGroup.columns().stream().map(this::relocateChunk).toList();
       rowGroups.add(new RowGroup(chunks, rowGroup.totalByteSize(), rowGroup.numRows()));
     }
+    return true;
   }
 
   private void checkStoredFile(String key, List<Slice> copies, long footerOffset)

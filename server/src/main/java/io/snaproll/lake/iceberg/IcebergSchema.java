@@ -1,5 +1,6 @@
 package io.snaproll.lake.iceberg;
 
+import io.snaproll.lake.datafile.FieldIds;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.Table;
@@ -12,32 +13,28 @@ import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 
-/**
- * The columns of a packed event file in Iceberg's terms. The added columns come first, so that
- * every field keeps its id when the table gains a column.
- */
+/** The columns of a packed event file in Iceberg's terms. */
 final class IcebergSchema {
-  static final int SNAPSHOT_FIELD_ID = 1;
-
   /** Iceberg reserves {@code _deleted}, the column's name in the files, for a column of its own. */
   private static final NestedField DELETE_FIELD =
-      NestedField.optional(3, "_is_delete", Types.BooleanType.get());
+      NestedField.optional(FieldIds.DELETED, "_is_delete", Types.BooleanType.get());
 
   private IcebergSchema() {}
 
   static Schema convertTable(Table table) {
     List<NestedField> fields = new ArrayList<>();
-    fields.add(NestedField.optional(SNAPSHOT_FIELD_ID, "_snapshot_id", Types.LongType.get()));
-    fields.add(NestedField.optional(2, "_ordinal", Types.LongType.get()));
+    fields.add(NestedField.optional(FieldIds.SNAPSHOT_ID, "_snapshot_id", Types.LongType.get()));
+    fields.add(NestedField.optional(FieldIds.ORDINAL, "_ordinal", Types.LongType.get()));
     fields.add(DELETE_FIELD);
-    for (Column column : table.columns()) {
+    for (int i = 0; i < table.columns().size(); i++) {
+      Column column = table.columns().get(i);
       fields.add(
-          NestedField.optional(fields.size() + 1, column.name(), convertType(column.type())));
+          NestedField.optional(FieldIds.ofColumn(i), column.name(), convertType(column.type())));
     }
     return new Schema(fields);
   }
 
-  /** The files have no field ids, so a reader finds their columns by these names. */
+  /** Files of releases 1 to 3 have no field ids, so a reader finds their columns by these names. */
   static NameMapping mapNames(Schema schema) {
     return NameMapping.of(
         schema.columns().stream()

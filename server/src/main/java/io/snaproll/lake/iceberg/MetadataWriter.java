@@ -8,6 +8,7 @@ import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Pack;
+import io.snaproll.lake.datafile.FieldIds;
 import io.snaproll.runtime.Interrupts;
 import io.snaproll.schema.Table;
 import io.snaproll.store.ConcurrentRequests;
@@ -234,9 +235,7 @@ final class MetadataWriter {
   }
 
   private static Map<Integer, ByteBuffer> encodeBound(long snapshotId) {
-    return Map.of(
-        IcebergSchema.SNAPSHOT_FIELD_ID,
-        Conversions.toByteBuffer(Types.LongType.get(), snapshotId));
+    return Map.of(FieldIds.SNAPSHOT_ID, Conversions.toByteBuffer(Types.LongType.get(), snapshotId));
   }
 
   private int findLastVersion() throws IOException {

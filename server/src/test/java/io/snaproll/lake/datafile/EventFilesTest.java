@@ -32,6 +32,7 @@ import io.snaproll.store.DirectoryStore;
 import io.snaproll.store.ObjectCache;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -46,6 +47,7 @@ import java.util.Properties;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -118,6 +120,63 @@ class EventFilesTest {
     assertThat(firstGroup.columns().get(noteIndex).metaData().dictionaryPageOffset()).isNotNull();
     assertThat(formatRows(reader.read(1))).isEqualTo(expected);
     assertThat(queryDuckDb("SELECT " + SAMPLE_LINE_SQL + " FROM %s", file)).isEqualTo(expected);
+  }
+
+  @Test
+  void packedFileHasIcebergsFieldIdsAndPhysicalTypes() throws Exception {
+    append(commitFiles(writeFile(createRows(samples, 1, 0, random))));
+    String path = lake.store().locate(packThrough(1).files().getFirst().key());
+
+    assertThat(
+            queryDuckDb(
+                "SELECT concat_ws(' ', field_id, name, type) FROM parquet_schema('%s') OFFSET 1"
+                    .formatted(path)))
+        .containsExactly(
+            "4 id BYTE_ARRAY",
+            "5 version INT64",
+            "6 flag BOOLEAN",
+            "7 tiny INT32",
+            "8 medium INT32",
+            "9 large INT64",
+            "10 price INT32",
+            "11 total INT64",
+            "12 due INT32",
+            "13 moment INT64",
+            "14 note BYTE_ARRAY",
+            "3 _deleted BOOLEAN",
+            "1 _snapshot_id INT64",
+            "2 _ordinal INT64");
+  }
+
+  @Test
+  void concatenationEndsBeforeAFileOfAnotherParquetSchema(@TempDir Path directory)
+      throws Exception {
+    append(commitFiles(writeFile(createRows(samples, 10, 0.2, random))));
+    EventFile current = packThrough(1).files().getFirst();
+    Path path = directory.resolve("earlier.parquet");
+    queryDuckDb(
+        "COPY (SELECT * REPLACE (price::DECIMAL(18,2) AS price) FROM %s) TO '" + path + "'",
+        current);
+    byte[] content = Files.readAllBytes(path);
+    String earlierKey = DataKeys.formatPacked(samples, 0, 0, 1);
+    lake.store().put(earlierKey, content);
+    int checksum = EventFileWriter.computeChecksum(content);
+    EventFile earlier =
+        new EventFile(
+            samples.id(), earlierKey, 10, content.length, checksum, current.columnCount());
+    List<PackIndex.Slice> copied = new ArrayList<>();
+
+    EventFile merged =
+        ParquetConcatenation.write(
+            lake.store(),
+            Stream.of(earlier, earlier, current).map(file -> new PackIndex.Slice(0, file)).toList(),
+            DataKeys.formatPacked(samples, 1, 0, 2),
+            (source, _) -> copied.add(source),
+            () -> false);
+
+    assertThat(copied).extracting(PackIndex.Slice::file).containsExactly(earlier, earlier);
+    assertThat(queryDuckDb("SELECT sum(price) FROM %s", merged))
+        .isEqualTo(queryDuckDb("SELECT 2 * sum(price) FROM %s", current));
   }
 
   @Test
@@ -468,14 +527,21 @@ class EventFilesTest {
   }
 
   private List<String> queryDuckDb(String sqlFormat, EventFile file) throws SQLException {
+    return queryDuckDb(
+        sqlFormat.formatted("read_parquet('" + lake.store().locate(file.key()) + "')"));
+  }
+
+  private static List<String> queryDuckDb(String sql) throws SQLException {
     Properties properties = new Properties();
     properties.setProperty("autoinstall_known_extensions", "false");
     properties.setProperty("autoload_known_extensions", "false");
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:", properties);
         Statement statement = connection.createStatement()) {
       statement.execute("CREATE MACRO n(value) AS coalesce(value::VARCHAR, 'null:0')");
-      String source = "read_parquet('" + lake.store().locate(file.key()) + "')";
-      ResultSet result = statement.executeQuery(sqlFormat.formatted(source));
+      if (!statement.execute(sql)) {
+        return List.of();
+      }
+      ResultSet result = statement.getResultSet();
       List<String> lines = new ArrayList<>();
       while (result.next()) {
         lines.add(result.getString(1));
