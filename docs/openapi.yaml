@@ -743,7 +743,7 @@ components:
                 type: array
                 items:
                   type: object
-                  required: [name, schema_version, state, backfill_percent, backfill_remaining_ms, first_snapshot_id, failure, dimensions, measures]
+                  required: [name, schema_version, state, backfill_percent, backfill_remaining_ms, first_snapshot_id, failure, dimensions, measures, replacement]
                   properties:
                     name: { type: string }
                     schema_version: { $ref: "#/components/schemas/Count" }
@@ -755,6 +755,9 @@ components:
                       format: int64
                     first_snapshot_id: { type: [integer, "null"], format: int64 }
                     failure: { type: [string, "null"] }
+                    replacement:
+                      description: The view that is being built to take this one's name, or the last such view if it failed. It has the same fields.
+                      type: [object, "null"]
                     dimensions:
                       type: array
                       items:

@@ -145,6 +145,10 @@ public record Backfill(
         : withOutcome(bucketIds, NOT_READY, null);
   }
 
+  Backfill withReadySnapshotId(long snapshotId) {
+    return withOutcome(List.of(), snapshotId, null);
+  }
+
   Backfill fail(String reason) {
     return withOutcome(List.of(), NOT_READY, reason);
   }

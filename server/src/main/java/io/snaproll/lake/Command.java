@@ -9,12 +9,10 @@ import com.google.common.hash.Hashing;
 import io.snaproll.access.Principal;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
-import io.snaproll.schema.View;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the {@link LakeState}. The type and field names are part of the lake format. */
@@ -213,17 +211,13 @@ public sealed interface Command {
     public static ChangeSchema create(
         Schema base, SchemaDefinition definition, int backfillStepCount) {
       Schema changed = definition.compileChange(base);
-      ViewChanges views = ViewChanges.compare(listViewNames(base), listViewNames(changed));
+      ViewChanges views = ViewChanges.compare(base, changed);
       return new ChangeSchema(
           base.version(),
           definition,
           backfillStepCount,
           views,
           SourceTables.findChange(base, changed));
-    }
-
-    private static Map<Integer, String> listViewNames(Schema schema) {
-      return schema.views().stream().collect(Collectors.toMap(View::id, View::name));
     }
   }
 

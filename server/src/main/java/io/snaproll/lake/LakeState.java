@@ -211,12 +211,12 @@ public final class LakeState {
     return holdRules.rebuilds;
   }
 
-  /** Returns the schema under which a snapshot is read. Only a tag keeps dropped views. */
+  /** Returns the schema under which a snapshot is read. Only a pin or a tag keeps dropped views. */
   public Schema findReadSchema(long snapshotId) {
     SchemaCatalog.Versions versions = catalog.getVersions();
     Schema newest = versions.getLatest();
-    return versions.history().findVersion(snapshotId) < newest.version() && isTagged(snapshotId)
-        ? catalog.findTaggedSchema(snapshotId)
+    return versions.history().findVersion(snapshotId) < newest.version()
+        ? catalog.findReadSchema(snapshotId, isHeld(snapshotId))
         : newest;
   }
 
@@ -334,6 +334,7 @@ public final class LakeState {
       sourceRules.removeErrorValues(getErasures().last().tableId());
       cursors.removeOnlyWriter(getErasures().last().tableId());
     }
+    schemaChanges.switchReadyViews(entry.snapshotId(), this::getSources);
     schemaChanges.publish();
     sourceRules.publish(this::getRetention);
     long rowCount = files.stream().mapToLong(file -> file.file().rowCount()).sum();
@@ -430,7 +431,8 @@ public final class LakeState {
       case Command.AdvanceBackfill step ->
           schemaChanges.addListedStep(step, entry.snapshotId(), rules.featureLevel());
       case Command.TakeBackfillStep step -> schemaChanges.takeStep(step, entry);
-      case Command.ReportBackfill report -> schemaChanges.report(report, entry.snapshotId());
+      case Command.ReportBackfill report ->
+          schemaChanges.report(report, entry.snapshotId(), rules.featureLevel());
       case Command.StartSplit(int newBucketId) -> {
         if (schemaChanges.tryStartSplit(newBucketId, entry.snapshotId())) {
           membershipRules.addBucket();

@@ -41,10 +41,10 @@ public final class SchemaCatalog {
       return schemas.get(history.findVersion(snapshotId));
     }
 
-    /** Returns the views of {@code schema} that are ready at {@code snapshotId}. */
+    /** Returns the named views of {@code schema} that are ready at {@code snapshotId}. */
     public List<View> listReadyViews(Schema schema, long snapshotId) {
-      return schema.views().stream()
-          .filter(view -> history.getReadySnapshotId(view) <= snapshotId)
+      return schema.namedViews().stream()
+          .filter(view -> history.getFirstNamedSnapshotId(view) <= snapshotId)
           .toList();
     }
 
@@ -68,10 +68,10 @@ public final class SchemaCatalog {
     }
   }
 
-  private record TaggedVersion(int version, int latestVersion) {}
+  private record ReadVersion(int version, int latestVersion, boolean isHeld) {}
 
   private final List<Schema> compiledSchemas = new ArrayList<>();
-  private final Map<TaggedVersion, Schema> taggedSchemas = new ConcurrentHashMap<>();
+  private final Map<ReadVersion, Schema> readSchemas = new ConcurrentHashMap<>();
   private volatile Versions versions;
   private volatile Erasures erasures = Erasures.NONE;
   private boolean compilesEagerly;
@@ -87,17 +87,21 @@ public final class SchemaCatalog {
   }
 
   /**
-   * Returns the schema under which a tagged snapshot is read: the newest, unless that lacks one of
-   * its views. Each view has its last grant, so a REVOKE covers the past too. The instance stays
-   * the same until the schema changes.
+   * Returns the schema under which a snapshot is read: the newest, unless one of the snapshot's
+   * names has another view or none there. A snapshot that is not held keeps its names only while
+   * the shards have all their views. Each view has its last grant, so a REVOKE covers the past too.
+   * The instance stays the same until the schema changes.
    */
-  public Schema findTaggedSchema(long snapshotId) {
+  public Schema findReadSchema(long snapshotId, boolean isHeld) {
     Versions current = versions;
     Schema original = current.findSchema(snapshotId);
     Schema latest = current.getLatest();
-    return taggedSchemas.computeIfAbsent(
-        new TaggedVersion(original.version(), latest.version()),
-        _ -> latest.hasViewsOf(original) ? latest : original.withLastGrants(current.schemas()));
+    return readSchemas.computeIfAbsent(
+        new ReadVersion(original.version(), latest.version(), isHeld),
+        _ ->
+            latest.hasNamedViewsOf(original) || !(isHeld || latest.hasViewsOf(original))
+                ? latest
+                : original.withLastGrants(current.schemas()));
   }
 
   /**
@@ -139,7 +143,7 @@ public final class SchemaCatalog {
           .subList(versions.getLatest().version(), version)
           .forEach(Schema::markSuperseded);
       versions = new Versions(history, List.copyOf(compiledSchemas.subList(0, version + 1)));
-      taggedSchemas.keySet().removeIf(key -> key.latestVersion() < version);
+      readSchemas.keySet().removeIf(key -> key.latestVersion() < version);
     }
   }
 }

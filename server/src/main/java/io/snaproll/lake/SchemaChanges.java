@@ -1,14 +1,20 @@
 package io.snaproll.lake;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.migration.Level1Ddl;
 import io.snaproll.lake.migration.ListedSteps;
 import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.schema.ViewSwitch;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * compiler: the catalog only receives the history. The state's lock guards it.
  */
 final class SchemaChanges {
+  private static final int FIRST_SWITCH_FEATURE_LEVEL = 4;
+
   private final SchemaCatalog catalog;
   private final LakeConfig config;
   private SchemaHistory history;
@@ -68,7 +76,7 @@ final class SchemaChanges {
         command.views() != null
             ? command.views()
             : ViewChanges.compare(listLevel1ViewNames(history), listLevel1ViewNames(changed));
-    history = changed.dropViews(views.droppedIds());
+    history = changed.dropViews(views.droppedIds()).addReplacements(views.replacedIdsById());
     for (Map.Entry<Integer, String> view : views.createdNamesById().entrySet()) {
       Backfill backfill =
           Backfill.create(view.getKey(), view.getValue(), version + 1, command.backfillStepCount());
@@ -112,15 +120,10 @@ final class SchemaChanges {
     return new Outcome.Applied();
   }
 
-  Outcome report(Command.ReportBackfill command, long entryId) {
+  Outcome report(Command.ReportBackfill command, long entryId, int featureLevel) {
     Backfill backfill = findActiveBackfill(command.viewId());
     if (backfill != null && command.failure() != null) {
-      String ddl = "DROP MATERIALIZED VIEW \"" + backfill.viewName() + "\"";
-      history =
-          history
-              .addChange(new SchemaDefinition(ddl, Map.of()), entryId)
-              .dropViews(List.of(backfill.viewId()))
-              .putBackfill(backfill.fail(command.failure()), entryId);
+      failView(backfill, command.failure(), entryId, featureLevel);
     } else if (backfill != null) {
       history =
           history.putBackfill(
@@ -128,6 +131,93 @@ final class SchemaChanges {
               entryId);
     }
     return new Outcome.Applied();
+  }
+
+  /** The replacements of one change fail together, and the views that they replace stay. */
+  private void failView(Backfill failed, String failure, long entryId, int featureLevel) {
+    boolean isReplacement = isPendingReplacement(failed);
+    List<Backfill> dropped =
+        isReplacement ? listReplacements(failed.schemaVersion()) : List.of(failed);
+    List<Integer> droppedIds = Lists.transform(dropped, Backfill::viewId);
+    String ddl =
+        isReplacement
+            ? describeReplacements(dropped, "failed")
+            : "DROP MATERIALIZED VIEW \"" + failed.viewName() + "\"";
+    SchemaDefinition definition =
+        featureLevel < FIRST_SWITCH_FEATURE_LEVEL
+            ? new SchemaDefinition(ddl, Map.of())
+            : SchemaDefinition.ofSwitch(ddl, new ViewSwitch(List.of(), List.copyOf(droppedIds)));
+    history = history.addChange(definition, entryId).dropViews(droppedIds);
+    for (Backfill backfill : dropped) {
+      String reason =
+          backfill.viewId() == failed.viewId()
+              ? failure
+              : "the replacement of view " + failed.viewName() + " in the same change failed";
+      history = history.putBackfill(backfill.fail(reason), entryId);
+    }
+  }
+
+  /**
+   * Ends an entry. Once all replacements of a change are ready, they take their names at this
+   * snapshot, which is their first. They wait for a source that is copying a column for them.
+   */
+  void switchReadyViews(long entryId, Supplier<Sources> sources) {
+    if (history.replacedIdsById().isEmpty()) {
+      return;
+    }
+    List<Integer> versions =
+        history.backfills().values().stream()
+            .filter(this::isPendingReplacement)
+            .map(Backfill::schemaVersion)
+            .distinct()
+            .sorted()
+            .toList();
+    for (int version : versions) {
+      List<Backfill> replacements = listReplacements(version);
+      if (replacements.stream().allMatch(backfill -> canSwitch(backfill, sources.get()))) {
+        List<Integer> ids = replacements.stream().map(Backfill::viewId).toList();
+        List<Integer> replacedIds = ids.stream().map(history.replacedIdsById()::get).toList();
+        SchemaDefinition definition =
+            SchemaDefinition.ofSwitch(
+                describeReplacements(replacements, "are ready"), new ViewSwitch(ids, replacedIds));
+        history =
+            history.addChange(definition, entryId).dropViews(replacedIds).removeReplacements(ids);
+        for (Backfill backfill : replacements) {
+          history = history.putBackfill(backfill.withReadySnapshotId(entryId), entryId);
+        }
+      }
+    }
+  }
+
+  private boolean canSwitch(Backfill backfill, Sources sources) {
+    int replacedId = requireNonNull(history.replacedIdsById().get(backfill.viewId()));
+    return backfill.isReady()
+        && sources.gaps().stream()
+            .noneMatch(
+                gap ->
+                    !gap.hasEnded()
+                        && replacedId < gap.firstViewId()
+                        && gap.firstViewId() <= backfill.viewId());
+  }
+
+  private boolean isPendingReplacement(Backfill backfill) {
+    return history.replacedIdsById().containsKey(backfill.viewId());
+  }
+
+  private List<Backfill> listReplacements(int schemaVersion) {
+    return history.backfills().values().stream()
+        .filter(backfill -> backfill.schemaVersion() == schemaVersion)
+        .filter(this::isPendingReplacement)
+        .sorted(Comparator.comparingInt(Backfill::viewId))
+        .toList();
+  }
+
+  private static String describeReplacements(List<Backfill> replacements, String outcome) {
+    return "-- The replacements of version %d %s: %s"
+        .formatted(
+            replacements.getFirst().schemaVersion(),
+            outcome,
+            String.join(", ", Lists.transform(replacements, Backfill::viewName)));
   }
 
   void removeFailureValues(long entryId) {

@@ -1,5 +1,6 @@
 package io.snaproll.lake;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.schema.View;
 import java.util.Collection;
@@ -20,17 +21,20 @@ import java.util.stream.Stream;
  * @param backfills by view id, for each view that a change created
  * @param droppedViewIds those of {@code backfills}, ascending; absent at feature level 1
  * @param splitSnapshotIds see {@link BucketLayout}; absent at feature level 1
+ * @param replacedIdsById for each replacement that has not taken its name, the view that has it
  */
 public record SchemaHistory(
     long snapshotId,
     List<Change> changes,
     Map<Integer, Backfill> backfills,
     List<Integer> droppedViewIds,
-    List<Long> splitSnapshotIds) {
+    List<Long> splitSnapshotIds,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Integer> replacedIdsById) {
   static final SchemaHistory EMPTY =
-      new SchemaHistory(0, List.of(), Map.of(), List.of(), List.of());
+      new SchemaHistory(0, List.of(), Map.of(), List.of(), List.of(), Map.of());
 
   public SchemaHistory {
+    replacedIdsById = Objects.requireNonNullElse(replacedIdsById, Map.of());
     droppedViewIds = Objects.requireNonNullElse(droppedViewIds, List.of());
     splitSnapshotIds = Objects.requireNonNullElse(splitSnapshotIds, List.of());
   }
@@ -53,6 +57,13 @@ public record SchemaHistory(
   public long getReadySnapshotId(View view) {
     Backfill backfill = backfills.get(view.id());
     return backfill == null ? 0 : backfill.readySnapshotId();
+  }
+
+  /** Like {@link #getReadySnapshotId}, for a read by the view's name, which may be a later one. */
+  public long getFirstNamedSnapshotId(View view) {
+    int version = view.getRenameVersion();
+    return Math.max(
+        getReadySnapshotId(view), version == 0 ? 0 : changes.get(version - 1).snapshotId());
   }
 
   /** Returns the length of the DDL of the changes that lead to {@code version}. */
@@ -81,19 +92,37 @@ public record SchemaHistory(
         Stream.concat(changes.stream(), Stream.of(change)).toList(),
         backfills,
         droppedViewIds,
-        splitSnapshotIds);
+        splitSnapshotIds,
+        replacedIdsById);
   }
 
   SchemaHistory dropViews(Collection<Integer> viewIds) {
     Set<Integer> allIds = new TreeSet<>(droppedViewIds);
     viewIds.stream().filter(backfills::containsKey).forEach(allIds::add);
-    return new SchemaHistory(snapshotId, changes, backfills, List.copyOf(allIds), splitSnapshotIds);
+    return new SchemaHistory(
+            snapshotId, changes, backfills, List.copyOf(allIds), splitSnapshotIds, replacedIdsById)
+        .removeReplacements(viewIds);
+  }
+
+  SchemaHistory addReplacements(Map<Integer, Integer> addedIdsById) {
+    Map<Integer, Integer> updated = new TreeMap<>(replacedIdsById);
+    updated.putAll(addedIdsById);
+    return new SchemaHistory(
+        snapshotId, changes, backfills, droppedViewIds, splitSnapshotIds, updated);
+  }
+
+  SchemaHistory removeReplacements(Collection<Integer> viewIds) {
+    Map<Integer, Integer> updated = new TreeMap<>(replacedIdsById);
+    updated.keySet().removeAll(viewIds);
+    return new SchemaHistory(
+        snapshotId, changes, backfills, droppedViewIds, splitSnapshotIds, updated);
   }
 
   SchemaHistory putBackfill(Backfill backfill, long entryId) {
     Map<Integer, Backfill> updated = new TreeMap<>(backfills);
     updated.put(backfill.viewId(), backfill);
-    return new SchemaHistory(entryId, changes, updated, droppedViewIds, splitSnapshotIds);
+    return new SchemaHistory(
+        entryId, changes, updated, droppedViewIds, splitSnapshotIds, replacedIdsById);
   }
 
   /** Sets the last split, which has {@code splitIndex}. */
@@ -101,6 +130,6 @@ public record SchemaHistory(
     List<Long> updated =
         Stream.concat(splitSnapshotIds.stream().limit(splitIndex), Stream.of(splitSnapshotId))
             .toList();
-    return new SchemaHistory(entryId, changes, backfills, droppedViewIds, updated);
+    return new SchemaHistory(entryId, changes, backfills, droppedViewIds, updated, replacedIdsById);
   }
 }

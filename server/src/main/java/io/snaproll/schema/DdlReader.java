@@ -1,6 +1,7 @@
 package io.snaproll.schema;
 
 import com.google.common.base.Ascii;
+import io.snaproll.schema.migration.Release1Statements;
 import io.snaproll.schema.syntax.ExpressionParser;
 import io.snaproll.schema.syntax.StatementText;
 import io.snaproll.schema.syntax.SyntaxException;
@@ -11,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,19 @@ final class DdlReader {
   DdlReader(StatementText statement) {
     tokens = new TokenReader(statement);
     expressions = new ExpressionParser(tokens, Integer.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  /** A statement of release 1 is translated only if it is outside the current grammar. */
+  static <T> T compileInGrammar(
+      StatementText statement, int ddlVersion, Function<DdlReader, T> compiler) {
+    try {
+      return compiler.apply(new DdlReader(statement));
+    } catch (SyntaxException | SchemaException e) {
+      if (ddlVersion != SchemaDefinition.IMPLICIT_GRANT_DDL_VERSION) {
+        throw e;
+      }
+      return compiler.apply(new DdlReader(Release1Statements.translate(statement)));
+    }
   }
 
   static SchemaException convertError(SyntaxException error) {
@@ -69,6 +84,11 @@ final class DdlReader {
           "name %s.%s cannot have a schema".formatted(name, tokens.peek(1).text()));
     }
     return name;
+  }
+
+  /** Reads an optional CASCADE or RESTRICT, and returns whether it is the former. */
+  boolean readCascade() {
+    return !tokens.accept("restrict") && tokens.accept("cascade");
   }
 
   /** Reads an optional alias. A keyword is one if it precedes one of {@code followers}. */

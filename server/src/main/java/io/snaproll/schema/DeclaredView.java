@@ -2,7 +2,8 @@ package io.snaproll.schema;
 
 import com.google.common.base.Suppliers;
 import java.lang.ref.WeakReference;
-import java.util.function.Function;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,40 +31,82 @@ final class DeclaredView {
     }
   }
 
+  /**
+   * @param lineageId the id of the first view that this one succeeds, through any replacements
+   * @param definitionId the id of the first view that had this definition and these parents
+   */
+  record Ids(int viewId, int lineageId, int definitionId) {}
+
+  private final Ids ids;
   private final String name;
-  private final int ddlVersion;
+  private final ViewSource source;
   private final @Nullable ViewPlan plan;
-  private final ViewInputs inputs;
   private final WeakValue<ViewDeclaration> declaration;
   private final WeakValue<View> view;
+  private final Supplier<List<DeclaredView>> parents;
+  private final boolean isRenamed;
 
-  /** {@code compiler} receives the view's declaration, which it need not compute. */
-  DeclaredView(
-      String name,
-      int ddlVersion,
-      @Nullable ViewPlan plan,
-      ViewInputs inputs,
-      Supplier<ViewDeclaration> binder,
-      Function<Supplier<ViewDeclaration>, View> compiler) {
+  DeclaredView(Ids ids, String name, ViewSource source, @Nullable ViewPlan plan) {
+    this.ids = ids;
     this.name = name;
-    this.ddlVersion = ddlVersion;
+    this.source = source;
     this.plan = plan;
-    this.inputs = inputs;
-    WeakValue<ViewDeclaration> weakDeclaration = new WeakValue<>(binder);
+    isRenamed = false;
+    WeakValue<ViewDeclaration> weakDeclaration =
+        new WeakValue<>(() -> source.bindDeclaration(name));
     declaration = weakDeclaration;
+    parents = Suppliers.memoize(() -> source.inputs().listParents(weakDeclaration.get()));
     view =
         new WeakValue<>(
             () ->
-                compiler.apply(
-                    Suppliers.memoize(() -> CompilerThread.runCompiler(weakDeclaration::get))));
+                CompilerThread.runCompiler(
+                    () ->
+                        source.compileView(
+                            ids.viewId,
+                            name,
+                            plan,
+                            Suppliers.memoize(
+                                () -> CompilerThread.runCompiler(weakDeclaration::get)))));
+  }
+
+  private DeclaredView(DeclaredView original, String name, int schemaVersion) {
+    this.name = name;
+    ids = original.ids;
+    source = original.source;
+    plan = original.plan;
+    parents = original.parents;
+    isRenamed = true;
+    declaration = new WeakValue<>(() -> original.bindDeclaration().withName(name));
+    view = new WeakValue<>(() -> original.compileView().withName(name, schemaVersion));
+  }
+
+  /** Returns the same view, as version {@code schemaVersion} names it. */
+  DeclaredView withName(String newName, int schemaVersion) {
+    return newName.equals(name) ? this : new DeclaredView(this, newName, schemaVersion);
+  }
+
+  int id() {
+    return ids.viewId;
+  }
+
+  int lineageId() {
+    return ids.lineageId;
+  }
+
+  int definitionId() {
+    return ids.definitionId;
   }
 
   String name() {
     return name;
   }
 
-  int ddlVersion() {
-    return ddlVersion;
+  boolean isRenamed() {
+    return isRenamed;
+  }
+
+  ViewSource source() {
+    return source;
   }
 
   /** Returns null for a view that only sums one table. */
@@ -71,20 +114,21 @@ final class DeclaredView {
     return plan;
   }
 
-  ViewInputs inputs() {
-    return inputs;
-  }
-
   /** Needs the stack of a {@link CompilerThread}. */
   ViewDeclaration bindDeclaration() {
     return declaration.get();
   }
 
-  /** Returns whether this view's query names {@code other}. */
+  /** Returns the views that the query names, as they were then. Needs a {@link CompilerThread}. */
+  List<DeclaredView> listParents() {
+    return source.inputs().views().isEmpty() ? List.of() : parents.get();
+  }
+
+  /** Returns whether this view's query names {@code other}, or one of its lineage. */
   boolean readsView(DeclaredView other) {
-    return inputs.views().contains(other)
-        && bindDeclaration().parents().stream()
-            .anyMatch(parent -> parent.name().equals(other.name));
+    Predicate<DeclaredView> isOther = parent -> parent.lineageId() == other.lineageId();
+    return source.inputs().views().stream().anyMatch(isOther)
+        && listParents().stream().anyMatch(isOther);
   }
 
   View compileView() {

@@ -3,6 +3,7 @@ package io.snaproll.schema;
 import com.google.common.base.Ascii;
 import io.snaproll.schema.syntax.Token;
 import io.snaproll.schema.syntax.TokenReader;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,31 +20,84 @@ import org.jspecify.annotations.Nullable;
 final class GrantCompiler {
   private static final String USUAL_FILTER_COLUMN = "seller_id";
 
-  /** Holds instances, not names, so a view that takes a dropped view's name has no grant. */
-  private final Map<DeclaredView, Grant> grants;
+  /** {@code filterColumn} is the dimension of WITH ROWS BY. */
+  record ViewGrant(Grant grant, @Nullable String filterColumn) {}
+
+  /** By view id, so a view that takes a dropped view's name has no grant. */
+  private final Map<Integer, ViewGrant> grants;
 
   private final List<Table> tables;
-  private final Function<String, DeclaredView> viewFinder;
+  private final List<DeclaredView> views;
+  private final Function<String, List<DeclaredView>> viewFinder;
+  private final int firstViewId;
   private final boolean validatesGrants;
 
-  /** {@code tables} is the list that the script's statements change. */
+  /**
+   * {@code tables} and {@code views} are the lists that the script's statements change.
+   *
+   * @param viewFinder returns the view of a name, and then its replacement
+   * @param firstViewId that of the script's first view
+   */
   GrantCompiler(
-      Map<DeclaredView, Grant> baseGrants,
+      Map<Integer, ViewGrant> baseGrants,
       List<Table> tables,
-      Function<String, DeclaredView> viewFinder,
+      List<DeclaredView> views,
+      Function<String, List<DeclaredView>> viewFinder,
+      int firstViewId,
       boolean validatesGrants) {
     grants = new HashMap<>(baseGrants);
     this.tables = tables;
+    this.views = views;
     this.viewFinder = viewFinder;
+    this.firstViewId = firstViewId;
     this.validatesGrants = validatesGrants;
   }
 
-  Map<DeclaredView, Grant> getGrants() {
-    return grants;
+  Map<Integer, ViewGrant> copyGrants() {
+    return Map.copyOf(grants);
   }
 
   void grantOwnRows(DeclaredView view) {
-    grants.put(view, Grant.OWN_ROWS);
+    grants.put(view.id(), new ViewGrant(Grant.OWN_ROWS, null));
+  }
+
+  /** Refuses a new definition that does not isolate the sellers by the granted dimension. */
+  void inheritGrant(DeclaredView previous, DeclaredView replacement) {
+    ViewGrant grant = grants.get(previous.id());
+    if (grant == null) {
+      return;
+    }
+    if (validatesGrants
+        && grant.grant == Grant.OWN_ROWS
+        && previous.definitionId() != replacement.definitionId()) {
+      String column = chooseFilterColumn(previous.compileView(), grant);
+      View view = replacement.compileView();
+      if (view.findDimensionIndex(column) < 0 || !view.isIsolatedBy(column)) {
+        throw new SchemaException(
+            "view %s is granted to sellers by its dimension %s, and its new definition %s; REVOKE the grant first"
+                .formatted(
+                    view,
+                    column,
+                    view.findDimensionIndex(column) < 0
+                        ? "lacks that dimension"
+                        : "lets a row of one of its tables reach the groups of several sellers"));
+      }
+    }
+    grants.put(replacement.id(), grant);
+  }
+
+  /** Returns the dimension by which the sellers' tokens most likely filter a granted view. */
+  private String chooseFilterColumn(View view, ViewGrant grant) {
+    String shardColumn = view.storedDimensions().get(view.shardDimensionIndex()).name();
+    List<String> candidates = new ArrayList<>(List.of(USUAL_FILTER_COLUMN, shardColumn));
+    candidates.addAll(listKnownFilterColumns());
+    return (grant.filterColumn == null ? candidates : List.of(grant.filterColumn))
+        .stream()
+            .flatMap(
+                name -> view.dimensions().stream().map(Column::name).filter(name::equalsIgnoreCase))
+            .filter(view::isIsolatedBy)
+            .findFirst()
+            .orElse(shardColumn);
   }
 
   /** Returns false, and reads nothing, if the statement is neither GRANT nor REVOKE. */
@@ -52,7 +106,7 @@ final class GrantCompiler {
     if (tokens.accept("revoke")) {
       List<String> names = parseViewNames(reader, "REVOKE", "from");
       requireEnd(tokens, "REVOKE", "from");
-      names.stream().map(viewFinder).forEach(grants::remove);
+      names.forEach(name -> viewFinder.apply(name).forEach(this::removeView));
       return true;
     }
     if (!tokens.accept("grant")) {
@@ -63,14 +117,25 @@ final class GrantCompiler {
     String filterColumn =
         !hasAllRows && tokens.acceptAll("with", "rows", "by") ? reader.readName() : null;
     requireEnd(tokens, "GRANT", "to");
-    for (String name : names) {
-      DeclaredView view = viewFinder.apply(name);
-      if (validatesGrants && !hasAllRows) {
-        checkFilterColumn(view.compileView(), filterColumn);
-      }
-      grants.put(view, hasAllRows ? Grant.ALL_ROWS : Grant.OWN_ROWS);
-    }
+    ViewGrant grant = new ViewGrant(hasAllRows ? Grant.ALL_ROWS : Grant.OWN_ROWS, filterColumn);
+    names.forEach(name -> grantViews(viewFinder.apply(name), grant));
     return true;
+  }
+
+  /** A GRANT that follows a replacement in one script opens no more of the old definition. */
+  private void grantViews(List<DeclaredView> namedViews, ViewGrant grant) {
+    boolean isForNewestOnly = namedViews.getLast().id() >= firstViewId;
+    for (DeclaredView view : namedViews) {
+      if (!isForNewestOnly || view.id() >= firstViewId) {
+        if (validatesGrants && grant.grant == Grant.OWN_ROWS) {
+          checkFilterColumn(view.compileView(), grant.filterColumn);
+        }
+        grants.put(view.id(), grant);
+      } else {
+        grants.computeIfPresent(
+            view.id(), (_, old) -> grant.grant.includes(old.grant) ? old : grant);
+      }
+    }
   }
 
   private static List<String> parseViewNames(DdlReader reader, String keyword, String preposition) {
@@ -135,19 +200,19 @@ final class GrantCompiler {
         .anyMatch(table -> Column.findIndexInAnyCase(table.columns(), USUAL_FILTER_COLUMN) >= 0)) {
       columns.add(USUAL_FILTER_COLUMN);
     }
-    grants.forEach(
-        (declared, grant) -> {
-          if (grant == Grant.OWN_ROWS) {
-            View view = declared.compileView();
-            columns.add(
-                Ascii.toLowerCase(view.storedDimensions().get(view.shardDimensionIndex()).name()));
-          }
-        });
+    for (DeclaredView declared : views) {
+      ViewGrant grant = grants.get(declared.id());
+      if (grant != null && grant.grant == Grant.OWN_ROWS) {
+        View view = declared.compileView();
+        columns.add(
+            Ascii.toLowerCase(view.storedDimensions().get(view.shardDimensionIndex()).name()));
+      }
+    }
     return columns;
   }
 
   /** Forgets the grant of a view that is dropped. */
   void removeView(DeclaredView view) {
-    grants.remove(view);
+    grants.remove(view.id());
   }
 }

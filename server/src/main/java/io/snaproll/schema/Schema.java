@@ -5,24 +5,28 @@ import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.lang.ref.SoftReference;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One version of the compiled tables and views of a lake. An id is never reused, and a view is the
- * same instance in every version that has it. The views are compiled on first use, so a dropped one
- * is compiled only for a replay of its time. Immutable.
+ * same instance in every version that has it under one name. The views are compiled on first use,
+ * so a dropped one is compiled only for a replay of its time. Immutable.
  */
 public final class Schema {
   private record CompiledViews(
-      List<View> all, ImmutableMap<View, Grant> grants, ListMultimap<Integer, View> byTableId) {}
+      List<View> all,
+      ImmutableMap<String, View> byName,
+      List<View> granted,
+      ListMultimap<Integer, View> byTableId) {}
 
   /** The arrangements of the views that are not dropped, and bounds that include dropped ones. */
   public record Dataflow(Set<Integer> arrangementIds, int nextArrangementId, int stageCount) {
@@ -40,10 +44,10 @@ public final class Schema {
   /** The versions share these instances, whose {@link Table#schemaVersion} is 0. */
   private final List<Table> declaredTables;
 
-  private final List<DeclaredView> declaredViews;
-  private final Map<DeclaredView, Grant> declaredGrants;
+  private final ViewSet viewSet;
+  private final boolean hasFormerViewNames;
   private final List<SourceDeclaration> sources;
-  private final int nextViewId;
+
   private final Map<String, ZoneDefinition> zones;
   private final Optional<ZoneDatabase> zoneDatabase;
   private volatile Supplier<@Nullable CompiledViews> compiledViews = () -> null;
@@ -52,31 +56,30 @@ public final class Schema {
   Schema(
       int version,
       List<Table> tables,
-      List<DeclaredView> views,
-      Map<DeclaredView, Grant> grants,
+      ViewSet viewSet,
       List<SourceDeclaration> sources,
-      int nextViewId,
       Dataflow dataflow,
       ZoneResolver zones) {
     this.dataflow = dataflow;
     this.version = version;
     this.sources = sources;
-    this.nextViewId = nextViewId;
+
     this.zones = Map.copyOf(zones.getZones());
     zoneDatabase = zones.findDatabase();
     declaredTables = List.copyOf(tables);
-    declaredViews = List.copyOf(views);
-    declaredGrants = Map.copyOf(grants);
+    this.viewSet = viewSet;
+    hasFormerViewNames =
+        viewSet.views().size() < viewSet.nextViewId()
+            || viewSet.views().stream().anyMatch(DeclaredView::isRenamed);
   }
 
-  private Schema(Schema other, Map<DeclaredView, Grant> grants) {
+  private Schema(Schema other, ViewSet viewSet) {
     version = other.version;
     sources = other.sources;
     dataflow = other.dataflow;
     declaredTables = other.declaredTables;
-    declaredViews = other.declaredViews;
-    declaredGrants = Map.copyOf(grants);
-    nextViewId = other.nextViewId;
+    this.viewSet = viewSet;
+    hasFormerViewNames = other.hasFormerViewNames;
     zones = other.zones;
     zoneDatabase = other.zoneDatabase;
     isSuperseded = true;
@@ -89,7 +92,7 @@ public final class Schema {
 
   /** Returns a bound above the ids of all views, the dropped ones included. */
   public int nextViewId() {
-    return nextViewId;
+    return viewSet.nextViewId();
   }
 
   public Dataflow dataflow() {
@@ -114,18 +117,33 @@ public final class Schema {
     return sources;
   }
 
-  /** Returns the views that are not dropped, by ascending id. */
+  /** Returns the views that are maintained, by ascending id: the named ones and replacements. */
   public List<View> views() {
     return getViews().all();
   }
 
-  /** Returns those of {@link #views} that are granted to the role seller. */
+  /** Returns the views that answer the queries of their names, by ascending id. */
+  public List<View> namedViews() {
+    return getViews().byName().values().asList();
+  }
+
+  /** Returns whether the view is being built to take the name of another. */
+  public boolean isReplacement(int viewId) {
+    return viewSet.replacementIds().contains(viewId);
+  }
+
+  /** Returns whether {@code view} answers the queries of its name in this version. */
+  public boolean hasNamedView(View view) {
+    return view.equals(getViews().byName().get(view.name()));
+  }
+
+  /** Returns those of {@link #namedViews} that are granted to the role seller. */
   public List<View> sellerViews() {
-    return getViews().grants().keySet().asList();
+    return getViews().granted();
   }
 
   public Grant getGrant(View view) {
-    return Objects.requireNonNullElse(getViews().grants().get(view), Grant.NONE);
+    return viewSet.getGrant(view.id());
   }
 
   public Optional<Table> findTable(String name) {
@@ -136,12 +154,7 @@ public final class Schema {
   }
 
   public Optional<View> findView(String name) {
-    for (View view : views()) {
-      if (view.name().equals(name)) {
-        return Optional.of(view);
-      }
-    }
-    return Optional.empty();
+    return Optional.ofNullable(getViews().byName().get(name));
   }
 
   public Optional<View> findView(int viewId) {
@@ -153,7 +166,7 @@ public final class Schema {
    * the view's rows lack, so no seller may get them. It blocks for a thread of its own.
    */
   public List<String> explainView(View view) {
-    ViewPlan plan = declaredViews.get(views().indexOf(view)).findPlan();
+    ViewPlan plan = viewSet.views().get(views().indexOf(view)).findPlan();
     return plan == null
         ? PlanFormatter.formatSummedTable(view.tables().getFirst())
         : CompilerThread.runCompiler(() -> PlanFormatter.formatPlan(plan, declaredTables));
@@ -165,45 +178,59 @@ public final class Schema {
 
   /** Returns whether this version has every view of {@code other}. It compiles none. */
   public boolean hasViewsOf(Schema other) {
-    return version == other.version || Set.copyOf(declaredViews).containsAll(other.declaredViews);
+    return version == other.version || listViewIds().containsAll(other.listViewIds());
   }
 
-  public boolean hasDroppedViews() {
-    return declaredViews.size() < nextViewId;
+  private Set<Integer> listViewIds() {
+    return viewSet.views().stream().map(DeclaredView::id).collect(Collectors.toSet());
+  }
+
+  /** Returns whether each name of {@code other} has the same view here. It compiles none. */
+  public boolean hasNamedViewsOf(Schema other) {
+    return Set.copyOf(viewSet.listNamedViews()).containsAll(other.viewSet.listNamedViews());
+  }
+
+  /** Returns whether a view was dropped, replaced or renamed up to this version. */
+  public boolean hasFormerViewNames() {
+    return hasFormerViewNames;
   }
 
   /**
    * Returns this version with the grant that each view has in the last of {@code versions} that has
-   * the view. A dropped view keeps it only as far as a view of its name has it.
+   * the view. A dropped view keeps it only as far as its replacement, or else a view of its name,
+   * has it.
    */
   public Schema withLastGrants(List<Schema> versions) {
-    Map<DeclaredView, Grant> granted = new HashMap<>();
-    for (Schema schema : versions) {
-      schema.declaredViews.forEach(granted::remove);
-      granted.putAll(schema.declaredGrants);
+    Map<Integer, Grant> lastGrantsById = new HashMap<>();
+    for (Schema schema : versions.subList(version, versions.size())) {
+      schema.listViewIds().forEach(id -> lastGrantsById.put(id, schema.viewSet.getGrant(id)));
     }
-    Map<String, Grant> lastGrantsByName = new HashMap<>();
-    versions
-        .getLast()
-        .declaredGrants
-        .forEach((view, grant) -> lastGrantsByName.put(view.name(), grant));
-    granted.replaceAll(
-        (view, grant) ->
-            Comparators.min(grant, lastGrantsByName.getOrDefault(view.name(), Grant.NONE)));
-    granted.values().removeIf(Grant.NONE::equals);
-    return new Schema(this, granted);
+    ViewSet last = versions.getLast().viewSet;
+    Map<Integer, Grant> limitsByLineage = new HashMap<>();
+    Map<String, Grant> limitsByName = new HashMap<>();
+    for (DeclaredView view : last.listNamedViews()) {
+      limitsByLineage.put(view.lineageId(), last.getGrant(view.id()));
+      limitsByName.put(view.name(), last.getGrant(view.id()));
+    }
+    Map<Integer, GrantCompiler.ViewGrant> grantsById = new HashMap<>();
+    for (DeclaredView view : viewSet.views()) {
+      Grant limit =
+          limitsByLineage.getOrDefault(
+              view.lineageId(), limitsByName.getOrDefault(view.name(), Grant.NONE));
+      Grant grant = Comparators.min(lastGrantsById.getOrDefault(view.id(), Grant.NONE), limit);
+      grantsById.put(view.id(), new GrantCompiler.ViewGrant(grant, null));
+    }
+    return new Schema(
+        this,
+        new ViewSet(viewSet.views(), viewSet.replacementIds(), grantsById, viewSet.nextViewId()));
   }
 
   List<Table> declaredTables() {
     return declaredTables;
   }
 
-  List<DeclaredView> declaredViews() {
-    return declaredViews;
-  }
-
-  Map<DeclaredView, Grant> declaredGrants() {
-    return declaredGrants;
+  ViewSet viewSet() {
+    return viewSet;
   }
 
   /** Lets the collector free the compiled views, except those that a later version has. */
@@ -226,14 +253,14 @@ public final class Schema {
   }
 
   private CompiledViews compileViews() {
-    List<View> all = declaredViews.stream().map(DeclaredView::compileView).toList();
+    List<View> all = viewSet.views().stream().map(DeclaredView::compileView).toList();
     ImmutableListMultimap.Builder<Integer, View> byTableId = ImmutableListMultimap.builder();
     all.forEach(view -> view.tables().forEach(table -> byTableId.put(table.id(), view)));
+    List<View> named = all.stream().filter(view -> !isReplacement(view.id())).toList();
     return new CompiledViews(
         all,
-        declaredViews.stream()
-            .filter(declaredGrants::containsKey)
-            .collect(ImmutableMap.toImmutableMap(DeclaredView::compileView, declaredGrants::get)),
+        Maps.uniqueIndex(named, View::name),
+        named.stream().filter(view -> getGrant(view) != Grant.NONE).toList(),
         byTableId.build());
   }
 }

@@ -16,13 +16,16 @@ import org.jspecify.annotations.Nullable;
  *     group, and may replace the rules that no view uses.
  * @param zoneDatabase an encoded {@link ZoneDatabase}, if {@code ddl} is the first to need one
  * @param plans by view id, for each view of {@code ddl} that has a join. From feature level 4.
+ * @param viewSwitch the effect of a change that the log derived, whose {@code ddl} only describes
+ *     it. From feature level 4.
  */
 public record SchemaDefinition(
     String ddl,
     Map<String, ZoneDefinition> zones,
     Integer ddlVersion,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zoneDatabase,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, ViewPlan> plans) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, ViewPlan> plans,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ViewSwitch viewSwitch) {
   static final int IMPLICIT_GRANT_DDL_VERSION = 1;
   static final int EXPLICIT_GRANT_DDL_VERSION = 2;
   static final int POSTGRES_TEXT_DDL_VERSION = 3;
@@ -32,6 +35,20 @@ public record SchemaDefinition(
   public SchemaDefinition {
     ddlVersion = Objects.requireNonNullElse(ddlVersion, IMPLICIT_GRANT_DDL_VERSION);
     plans = Objects.requireNonNullElse(plans, Map.of());
+  }
+
+  public SchemaDefinition(
+      String ddl,
+      Map<String, ZoneDefinition> zones,
+      Integer ddlVersion,
+      @Nullable String zoneDatabase,
+      Map<Integer, ViewPlan> plans) {
+    this(ddl, zones, ddlVersion, zoneDatabase, plans, null);
+  }
+
+  public static SchemaDefinition ofSwitch(String description, ViewSwitch viewSwitch) {
+    return new SchemaDefinition(
+        description, Map.of(), EXPLICIT_GRANT_DDL_VERSION, null, Map.of(), viewSwitch);
   }
 
   /** The log derives such definitions from its entries, so their version never changes. */

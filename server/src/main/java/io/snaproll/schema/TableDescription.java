@@ -4,7 +4,6 @@ import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -59,10 +58,8 @@ public record TableDescription(String name, List<Field> columns, String versionC
     return new Schema(
         0,
         List.of(table),
+        ViewSet.EMPTY,
         List.of(),
-        Map.of(),
-        List.of(),
-        0,
         Schema.Dataflow.EMPTY,
         new ZoneResolver(null, null));
   }

@@ -60,7 +60,26 @@ public final class View {
   private final boolean hasGroupLimit;
   private final Projection output;
 
+  private final int renameVersion;
+
+  /** Keeps a view from being compiled again while it is in use under another name. */
+  @SuppressWarnings("UnusedVariable")
+  private final @Nullable View original;
+
   View(int id, String name, Query query, Layout layout, boolean hasGroupLimit) {
+    this(id, name, query, layout, hasGroupLimit, 0, null);
+  }
+
+  private View(
+      int id,
+      String name,
+      Query query,
+      Layout layout,
+      boolean hasGroupLimit,
+      int renameVersion,
+      @Nullable View original) {
+    this.renameVersion = renameVersion;
+    this.original = original;
     this.id = id;
     this.name = name;
     this.query = query;
@@ -88,6 +107,15 @@ public final class View {
 
   public String name() {
     return name;
+  }
+
+  /** Returns the version of the schema that renamed the view to {@link #name}, or 0. */
+  public int getRenameVersion() {
+    return renameVersion;
+  }
+
+  View withName(String newName, int schemaVersion) {
+    return new View(id, newName, query, layout, hasGroupLimit, schemaVersion, this);
   }
 
   /** Returns {@code text} without trailing spaces if the dimension is a CHAR. */

@@ -17,4 +17,8 @@ public record ViewDeclaration(
     Map<String, String> options,
     Relation relation,
     boolean isPortable,
-    List<ViewDeclaration> parents) {}
+    List<ViewDeclaration> parents) {
+  ViewDeclaration withName(String newName) {
+    return new ViewDeclaration(newName, selectSql, options, relation, isPortable, parents);
+  }
+}

@@ -4,42 +4,62 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSortedSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The tables and views that a view's statement may read, so that the view retains no list of all.
  * Immutable.
  *
- * @param tables includes those that {@code views} may read, as they are now
+ * @param namedTables those that the statement may name
+ * @param tables those, and those that {@code views} may read, as they are now
  */
-record ViewInputs(List<Table> tables, List<DeclaredView> views) implements RelationBinder.Catalog {
+record ViewInputs(List<Table> namedTables, List<Table> tables, List<DeclaredView> views)
+    implements RelationBinder.Catalog {
   private static final Splitter WORD_SPLITTER = Splitter.onPattern("[^\\w\\p{L}]+");
 
   /** {@code allTables} is indexed by id. */
   static ViewInputs find(String sql, List<Table> allTables, List<DeclaredView> allViews) {
     Set<String> words =
         ImmutableSortedSet.copyOf(String.CASE_INSENSITIVE_ORDER, WORD_SPLITTER.split(sql));
-    List<DeclaredView> views =
-        allViews.stream().filter(view -> words.contains(view.name())).toList();
-    Set<Integer> inheritedIds =
-        views.stream()
-            .flatMap(view -> view.inputs().tables.stream())
+    return create(
+        allTables.stream().filter(table -> words.contains(table.name())).toList(),
+        allViews.stream().filter(view -> words.contains(view.name())).toList(),
+        allTables);
+  }
+
+  private static ViewInputs create(
+      List<Table> namedTables, List<DeclaredView> views, List<Table> allTables) {
+    List<Table> tables =
+        Stream.concat(
+                namedTables.stream(),
+                views.stream().flatMap(view -> view.source().inputs().tables.stream()))
             .map(Table::id)
-            .collect(Collectors.toSet());
-    return new ViewInputs(
-        allTables.stream()
-            .filter(table -> words.contains(table.name()) || inheritedIds.contains(table.id()))
-            .toList(),
-        views);
+            .distinct()
+            .sorted()
+            .map(allTables::get)
+            .toList();
+    return new ViewInputs(namedTables, tables, views);
+  }
+
+  /** Returns the inputs of a replacement with the same text, whose names keep their meaning. */
+  ViewInputs update(List<Table> allTables, List<DeclaredView> parents) {
+    return create(namedTables, parents, allTables);
+  }
+
+  /** Returns those of {@link #views} that a statement with these inputs does name. */
+  List<DeclaredView> listParents(ViewDeclaration declaration) {
+    return views.stream()
+        .filter(
+            view ->
+                declaration.parents().stream()
+                    .anyMatch(parent -> parent.name().equals(view.name())))
+        .toList();
   }
 
   @Override
   public @Nullable Table findTable(String name) {
-    return tables.stream()
-        .filter(table -> table.name().equalsIgnoreCase(name))
-        .findAny()
-        .orElse(null);
+    return TableStatements.findTable(namedTables, name);
   }
 
   @Override
@@ -51,7 +71,7 @@ record ViewInputs(List<Table> tables, List<DeclaredView> views) implements Relat
     }
     ViewDeclaration declaration = view.bindDeclaration();
     // A plan repeats its parents' expressions, under the rules of its own version.
-    if (view.ddlVersion() < SchemaDefinition.POSTGRES_TEXT_DDL_VERSION
+    if (view.source().ddlVersion() < SchemaDefinition.POSTGRES_TEXT_DDL_VERSION
         && declaration
             .relation()
             .streamTables()

@@ -17,7 +17,7 @@ record PlanCache(Catalog catalog, Catalog sellerCatalog, Cache<Key, List<Prepare
 
   PlanCache(Schema schema, long capacityBytes) {
     this(
-        new Catalog(schema, schema.views()),
+        new Catalog(schema, schema.namedViews()),
         new Catalog(schema, schema.sellerViews()),
         Caffeine.newBuilder()
             .executor(Runnable::run)

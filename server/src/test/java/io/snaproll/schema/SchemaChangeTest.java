@@ -63,7 +63,7 @@ class SchemaChangeTest {
           ALTER TABLE t DROP COLUMN ts                         | DROP COLUMN ts' is not supported
           DROP TABLE t                                         | DROP TABLE t' is not supported
           DROP MATERIALIZED VIEW other                         | view other does not exist
-          DROP MATERIALIZED VIEW daily CASCADE                 | unsupported SQL at 'CASCADE'
+          DROP MATERIALIZED VIEW daily PURGE                   | unsupported SQL at 'PURGE'
           CREATE TABLE daily (a INT PRIMARY KEY, b INT NOT NULL) WITH (version_column = 'b') | used twice
           ;                                                    | has no statement
           """)

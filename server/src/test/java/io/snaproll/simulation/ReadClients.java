@@ -19,6 +19,7 @@ import io.snaproll.query.format.QueryResult;
 import io.snaproll.query.plan.Query;
 import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.RequestContext;
+import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import io.snaproll.simulation.EventModel.Question;
 import io.snaproll.simulation.HoldClients.Grant;
@@ -210,6 +211,12 @@ final class ReadClients {
       if (history.wasRebuilt(snapshotId)) {
         scheduler.count(Coverage.ANSWER_AT_REBUILT_SNAPSHOT);
       }
+      if (view.getRenameVersion() > 0) {
+        scheduler.count(Coverage.ANSWER_FROM_RENAMED_VIEW);
+      }
+      if (history.getSchemas().findSchema(readyId - 1).isReplacement(view.id())) {
+        scheduler.count(Coverage.ANSWER_FROM_REPLACEMENT);
+      }
       if (readyId > 0) {
         scheduler.count(Coverage.ANSWER_FROM_BACKFILLED_VIEW);
       }
@@ -346,8 +353,8 @@ final class ReadClients {
 
   /**
    * Returns whether the view was absent at {@code sendSnapshotId}, the lake's newest snapshot when
-   * the request was sent, or was dropped since, or begins after the requested snapshot. A tag has
-   * all the views that were ready at its snapshot.
+   * the request was sent, or was dropped since, or begins after the requested snapshot. A
+   * replacement leaves no gap. A tag has all the views that were ready at its snapshot.
    */
   private boolean wasViewMissing(String name, Request request, long sendSnapshotId) {
     SchemaCatalog.Versions schemas = simulation.history.getSchemas();
@@ -359,12 +366,18 @@ final class ReadClients {
           .filter(tagged -> schemas.history().getReadySnapshotId(tagged) <= requestedSnapshotId)
           .isEmpty();
     }
-    View view = schemas.findSchema(sendSnapshotId).findView(name).orElse(null);
-    if (view == null || schemas.getLatest().findView(view.id()).isEmpty()) {
-      return true;
+    Schema previous = schemas.findSchema(sendSnapshotId);
+    for (Schema schema : schemas.schemas().subList(previous.version(), schemas.schemas().size())) {
+      View view = schema.findView(name).orElse(null);
+      if (view == null
+          || (requestedSnapshotId != null
+              && requestedSnapshotId < schemas.history().getFirstNamedSnapshotId(view))
+          || !(previous.hasNamedView(view) || previous.isReplacement(view.id()))) {
+        return true;
+      }
+      previous = schema;
     }
-    return requestedSnapshotId != null
-        && requestedSnapshotId < schemas.history().getReadySnapshotId(view);
+    return false;
   }
 
   private static String formatRows(QueryResult result) {

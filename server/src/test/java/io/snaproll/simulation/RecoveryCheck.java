@@ -161,7 +161,9 @@ final class RecoveryCheck {
     }
     List<Probe> unanswered = new ArrayList<>();
     for (Machine machine : simulation.listMachines(Role.SERVE)) {
-      requests.forEach(request -> unanswered.add(new Probe(machine, request)));
+      requests.stream()
+          .filter(request -> !request.questions().isEmpty())
+          .forEach(request -> unanswered.add(new Probe(machine, request)));
     }
     Runnable sendProbes =
         () -> {
@@ -204,9 +206,9 @@ final class RecoveryCheck {
     if (snapshotId == null) {
       return versions.listReadyViews(versions.getLatest(), minSnapshotId);
     }
-    boolean isTagged = simulation.history.getState().isTagged(snapshotId);
+    boolean isHeld = simulation.history.getState().isHeld(snapshotId);
     return versions.listReadyViews(
-        isTagged ? versions.findSchema(snapshotId) : versions.getLatest(), snapshotId);
+        isHeld ? versions.findSchema(snapshotId) : versions.getLatest(), snapshotId);
   }
 
   private void waitUntil(

@@ -4,13 +4,15 @@ import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Command;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.schema.SchemaException;
 import io.snaproll.schema.Table;
 import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * An administrator who creates a table, adds columns, and creates, drops and replaces views whose
- * backfills take several steps. Some views overflow on committed rows, and so must fail.
+ * An administrator who creates a table, adds columns, and creates, drops, renames and replaces
+ * views whose backfills take several steps. Some views overflow on committed rows, and so must
+ * fail.
  */
 final class SchemaClients {
   private static final List<String> CHANGED_VIEW_NAMES = List.of("extra_a", "extra_b");
@@ -74,9 +76,15 @@ final class SchemaClients {
 
   private void sendDdl(String ddl) {
     Schema base = simulation.history.getSchemas().getLatest();
+    SchemaDefinition definition;
+    try {
+      definition = SchemaDefinition.capture(base, ddl);
+    } catch (SchemaException e) {
+      scheduler.check(e.getMessage().contains("is being replaced"), "%s got %s", ddl, e);
+      return;
+    }
     Command change =
-        Command.ChangeSchema.create(
-            base, SchemaDefinition.capture(base, ddl), scheduler.random().nextInt(1, 9));
+        Command.ChangeSchema.create(base, definition, scheduler.random().nextInt(1, 9));
     send(change);
     if (scheduler.drawChance(0.2)) {
       scheduler.schedule(scheduler.drawDuration(100, 3 * Scheduler.SECOND), () -> send(change));
@@ -108,14 +116,43 @@ final class SchemaClients {
     if (base.findTable(ADDED_TABLE_NAME).isEmpty() && scheduler.drawChance(0.15)) {
       return EventModel.formatTableDdl(ADDED_TABLE_NAME);
     }
+    if (scheduler.drawChance(0.2)) {
+      return drawInitialViewDdl();
+    }
     String name = scheduler.drawElement(CHANGED_VIEW_NAMES);
     String drop = formatDrop(base, name);
     if (!drop.isEmpty() && scheduler.drawChance(0.3)) {
       return drop;
     }
+    if (!drop.isEmpty() && scheduler.drawChance(0.25)) {
+      return formatNameSwap();
+    }
     long factor =
         EventModel.hasBonus(table) ? scheduler.drawElement(List.of(1L, 2L, 3L, LARGE_FACTOR)) : 0;
-    return drop + drawViewDdl(name, table, factor, EventModel.hasEmail(table));
+    String ddl = drawViewDdl(name, table, factor, EventModel.hasEmail(table));
+    return scheduler.drawChance(0.6) ? formatReplacement(ddl) : drop + ddl;
+  }
+
+  /** Other views may read the first one, and are then replaced with it. */
+  private String drawInitialViewDdl() {
+    int tableId = scheduler.random().nextInt(EventModel.VIEW_NAMES.size());
+    String name = EventModel.VIEW_NAMES.get(tableId);
+    return drawsJoins && scheduler.drawChance(0.7)
+        ? formatReplacement(ViewModel.draw(scheduler, name, tableId, 0, tableId > 0).formatDdl())
+        : "REFRESH MATERIALIZED VIEW " + name;
+  }
+
+  private static String formatReplacement(String ddl) {
+    return ddl.replace("CREATE MATERIALIZED", "CREATE OR REPLACE MATERIALIZED");
+  }
+
+  private static String formatNameSwap() {
+    return """
+    ALTER MATERIALIZED VIEW IF EXISTS %1$s RENAME TO swapped;
+    ALTER MATERIALIZED VIEW IF EXISTS %2$s RENAME TO %1$s;
+    ALTER MATERIALIZED VIEW IF EXISTS swapped RENAME TO %2$s;
+    """
+        .formatted(CHANGED_VIEW_NAMES.getFirst(), CHANGED_VIEW_NAMES.getLast());
   }
 
   private String drawViewDdl(String name, Table table, long bonusFactor, boolean hasEmail) {

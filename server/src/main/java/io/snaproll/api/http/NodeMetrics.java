@@ -276,7 +276,7 @@ public final class NodeMetrics {
         "rollup_groups",
         "Groups in this node's shards",
         callback -> {
-          for (View view : cluster.lake().schema().views()) {
+          for (View view : cluster.lake().schema().namedViews()) {
             callback.call((double) serve.countGroups(view), view.name());
           }
         },

@@ -87,7 +87,7 @@ final class PlacementEndpoints {
             config.shardCount(),
             pendingCopyCount,
             Lists.transform(
-                lake.schema().views().stream()
+                lake.schema().namedViews().stream()
                     .filter(view -> !view.dimensions().isEmpty())
                     .toList(),
                 PlacementEndpoints::describeView),

@@ -56,20 +56,8 @@ final class QueryEndpoints {
 
   CompletableFuture<ApiResponse> getRollup(ApiRequest request, String queryText) {
     ServeService serve = node.getServe();
-    return runWithCurrentSchema(request, () -> readRollup(serve, request, queryText));
-  }
-
-  /** A query that is invalid here may name a column of a view that was replaced meanwhile. */
-  private CompletableFuture<ApiResponse> runWithCurrentSchema(
-      ApiRequest request, Supplier<CompletableFuture<ApiResponse>> parseAndRead) {
-    try {
-      return node.getSchemaRetry().run(request.eventLoop(), parseAndRead);
-    } catch (RequestException e) {
-      if (e.code() != ErrorCode.INVALID_REQUEST) {
-        throw e;
-      }
-      return log.confirmState().thenComposeAsync(_ -> parseAndRead.get(), request.eventLoop());
-    }
+    return node.getSchemaRetry()
+        .run(request.eventLoop(), () -> readRollup(serve, request, queryText));
   }
 
   private CompletableFuture<ApiResponse> readRollup(
@@ -110,7 +98,7 @@ final class QueryEndpoints {
   CompletableFuture<ApiResponse> postQueries(ApiRequest request) {
     ServeService serve = node.getServe();
     JsonNode body = request.readObject(PAGE_FIELDS);
-    return runWithCurrentSchema(request, () -> readPage(serve, request, body));
+    return node.getSchemaRetry().run(request.eventLoop(), () -> readPage(serve, request, body));
   }
 
   private static CompletableFuture<ApiResponse> readPage(

@@ -28,6 +28,7 @@ import io.snaproll.tool.verify.Recompute;
 import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,7 +60,12 @@ final class SchemaEndpoints {
   /** {@code rule} is the name of a {@link Measure.Rule} in lower case. */
   record MeasureBody(String name, String type, boolean nullable, String rule) {}
 
-  /** {@code state} is ready, backfilling or failed. A failed view has no columns. */
+  /**
+   * {@code state} is ready, backfilling or failed. A failed view has no columns.
+   *
+   * @param replacement the view that is being built to take this one's name, or the last that
+   *     failed
+   */
   record ViewBody(
       String name,
       int schemaVersion,
@@ -69,7 +75,8 @@ final class SchemaEndpoints {
       @Nullable Long firstSnapshotId,
       @Nullable String failure,
       List<ColumnBody> dimensions,
-      List<MeasureBody> measures) {}
+      List<MeasureBody> measures,
+      @Nullable ViewBody replacement) {}
 
   record ChangeBody(int version, long snapshotId, String ddl) {}
 
@@ -234,37 +241,60 @@ final class SchemaEndpoints {
 
   /** A view that failed is dropped, but is listed until another one takes its name. */
   private static List<ViewBody> describeViews(SchemaCatalog.Versions versions) {
+    Schema schema = versions.getLatest();
+    Map<Integer, Backfill> backfills = versions.history().backfills();
+    Map<String, Backfill> lastBackfillsByName = new HashMap<>();
+    new TreeMap<>(backfills)
+        .values()
+        .forEach(last -> lastBackfillsByName.put(last.viewName(), last));
     Map<String, ViewBody> viewsByName = new TreeMap<>();
-    for (Backfill backfill : versions.history().backfills().values()) {
-      viewsByName.put(backfill.viewName(), describeBackfill(backfill, List.of(), List.of()));
+    for (Backfill last : lastBackfillsByName.values()) {
+      if (last.failure() != null) {
+        viewsByName.put(last.viewName(), describeView(last.viewName(), last, null, false, null));
+      }
     }
-    viewsByName.values().removeIf(view -> view.failure() == null);
-    for (View view : versions.getLatest().views()) {
-      Backfill backfill = versions.history().backfills().get(view.id());
-      List<ColumnBody> dimensions = describeColumns(view.dimensions());
-      viewsByName.put(
-          view.name(),
-          backfill == null
-              ? new ViewBody(
-                  view.name(), 0, "ready", 100, null, 0L, null, dimensions, describeMeasures(view))
-              : describeBackfill(backfill, dimensions, describeMeasures(view)));
+    for (View view : schema.views()) {
+      if (schema.isReplacement(view.id())) {
+        viewsByName.put(
+            view.name(), describeView(view.name(), backfills.get(view.id()), view, false, null));
+      }
+    }
+    for (View view : schema.namedViews()) {
+      Backfill backfill = backfills.get(view.id());
+      boolean isReady = backfill == null || backfill.isReady();
+      ViewBody replacement = viewsByName.get(view.name());
+      if (replacement != null
+          && replacement.failure() != null
+          && replacement.schemaVersion() < view.getRenameVersion()) {
+        replacement = null;
+      }
+      viewsByName.put(view.name(), describeView(view.name(), backfill, view, isReady, replacement));
     }
     return List.copyOf(viewsByName.values());
   }
 
-  private static ViewBody describeBackfill(
-      Backfill backfill, List<ColumnBody> dimensions, List<MeasureBody> measures) {
-    String state =
-        backfill.isReady() ? "ready" : backfill.failure() == null ? "backfilling" : "failed";
+  /** {@code backfill} is null for a view of the first schema, and {@code view} for a failed one. */
+  private static ViewBody describeView(
+      String name,
+      @Nullable Backfill backfill,
+      @Nullable View view,
+      boolean isReady,
+      @Nullable ViewBody replacement) {
+    List<ColumnBody> dimensions = view == null ? List.of() : describeColumns(view.dimensions());
+    List<MeasureBody> measures = view == null ? List.of() : describeMeasures(view);
+    if (backfill == null) {
+      return new ViewBody(name, 0, "ready", 100, null, 0L, null, dimensions, measures, replacement);
+    }
     return new ViewBody(
-        backfill.viewName(),
+        name,
         backfill.schemaVersion(),
-        state,
+        isReady ? "ready" : backfill.failure() == null ? "backfilling" : "failed",
         backfill.computePercent(),
         backfill.estimateRemainingMillis(),
-        backfill.isReady() ? backfill.readySnapshotId() : null,
+        isReady ? backfill.readySnapshotId() : null,
         backfill.failure(),
         dimensions,
-        measures);
+        measures,
+        replacement);
   }
 }

@@ -71,7 +71,7 @@ final class WarmUpQueries {
       throws InterruptedException, ExecutionException, TimeoutException {
     this.schema = schema;
     this.tokens = tokens;
-    for (View view : schema.views()) {
+    for (View view : schema.namedViews()) {
       if (view.timeDimensionIndex() >= 0 && sources.size() < MAX_VIEW_COUNT) {
         addSource(view, connection);
       }

@@ -68,6 +68,7 @@ final class CoordinatedRead {
       SnapshotSelector selector,
       ShardLocator locator,
       LocalReader localReader,
+      ReadableViews views,
       RemoteReads remoteReads,
       ScanPool scanPool,
       CoarseTimer hedgeTimer) {}
@@ -381,7 +382,7 @@ final class CoordinatedRead {
                 attempt.parts().put(member, results);
                 mergeIfComplete(attempt);
               } else {
-                lastRefusal = RequestException.from(failure);
+                lastRefusal = context.views().explainFailure(queries, snapshotId, failure);
                 avoidedMembers.add(member);
                 attempts.removeIf(other -> other.route().equals(attempt.route()));
                 if (lastRefusal.code() != ErrorCode.UNAVAILABLE && attempts.isEmpty()) {

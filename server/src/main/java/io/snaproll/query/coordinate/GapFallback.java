@@ -50,7 +50,7 @@ record GapFallback(Lake lake, LogFollower log, ShardLocator locator) {
         || views.stream()
             .anyMatch(
                 view ->
-                    history.getReadySnapshotId(view) > snapshotId
+                    history.getFirstNamedSnapshotId(view) > snapshotId
                         || sources.findGap(view, snapshotId) != null)) {
       return options;
     }

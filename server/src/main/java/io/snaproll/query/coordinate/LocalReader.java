@@ -172,9 +172,9 @@ final class LocalReader {
             });
   }
 
-  /** A view that was dropped before the checkpoint of its tag is being replayed for that tag. */
+  /** A view that was dropped before the checkpoint of its pin or tag is being replayed for it. */
   private boolean awaitsDroppedView(List<Shard> shards, List<Query> queries, long snapshotId) {
-    return log.getState().isTagged(snapshotId)
+    return log.getState().isHeld(snapshotId)
         && shards.stream()
             .anyMatch(shard -> !queries.stream().map(Query::view).allMatch(shard::hasView));
   }

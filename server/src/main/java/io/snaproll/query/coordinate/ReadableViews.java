@@ -24,8 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which views a query may name, and at which snapshots: a view that a schema change created
- * is exact only from the end of its backfill, and a dropped view remains at tagged snapshots. No
- * view is readable in a {@link SourceGap} of its tables. Thread-safe.
+ * is exact only from the end of its backfill, and a dropped view remains at pinned and tagged
+ * snapshots. A name always means the view that had it at the answer's snapshot. No view is readable
+ * in a {@link SourceGap} of its tables. Thread-safe.
  */
 final class ReadableViews {
   private static final int MAX_TAGGED_PARSER_COUNT = 32;
@@ -97,6 +98,17 @@ final class ReadableViews {
     return true;
   }
 
+  /** A read that failed because its view was dropped or replaced meanwhile cannot be repeated. */
+  RequestException explainFailure(List<Query> queries, long snapshotId, Throwable failure) {
+    for (Query query : queries) {
+      RequestException refusal = findRefusal(catalog.getVersions(), query, snapshotId);
+      if (refusal != null && refusal.code() == ErrorCode.NOT_FOUND) {
+        return refusal;
+      }
+    }
+    return RequestException.from(failure);
+  }
+
   /** Throws the refusal of a read for which {@link #canRead} is false. */
   void checkReadable(List<Query> queries, long snapshotId) {
     for (Query query : queries) {
@@ -124,7 +136,8 @@ final class ReadableViews {
     long minSnapshot = options.minSnapshot();
     for (Query query : queries) {
       minSnapshot =
-          Math.max(minSnapshot, catalog.getVersions().history().getReadySnapshotId(query.view()));
+          Math.max(
+              minSnapshot, catalog.getVersions().history().getFirstNamedSnapshotId(query.view()));
       minSnapshot = Math.max(minSnapshot, log.getState().getSources().findLastGapEnd(query.view()));
     }
     return options.fixesSnapshot()
@@ -171,7 +184,7 @@ final class ReadableViews {
       SchemaCatalog.Versions versions, Query query, long snapshotId) {
     View view = query.view();
     Schema schema =
-        versions.getLatest().views().contains(view)
+        versions.getLatest().hasNamedView(view)
             ? versions.getLatest()
             : log.getState().findReadSchema(snapshotId);
     // A query that was parsed before a REVOKE may have waited for a snapshot after it.
@@ -179,8 +192,9 @@ final class ReadableViews {
         && !schema.getGrant(view).includes(query.requiredGrant())) {
       return QueryParser.createMissingGrantError(view.name(), schema);
     }
-    if (!schema.views().contains(view)) {
-      return new RequestException(ErrorCode.NOT_FOUND, "view=" + view + " was dropped");
+    if (!schema.hasNamedView(view)) {
+      return new RequestException(
+          ErrorCode.NOT_FOUND, "view=" + view + " was dropped, replaced or renamed");
     }
     Backfill backfill = versions.history().backfills().get(view.id());
     if (backfill != null && !backfill.isReady()) {
@@ -192,11 +206,12 @@ final class ReadableViews {
           "view=%s is being backfilled and is %d%% complete; GET /v1/schema reports its progress"
               .formatted(view, backfill.computePercent()));
     }
-    if (backfill != null && snapshotId < backfill.readySnapshotId()) {
+    long firstSnapshotId = versions.history().getFirstNamedSnapshotId(view);
+    if (snapshotId < firstSnapshotId) {
       return new RequestException(
           ErrorCode.NOT_FOUND,
           "view=%s does not exist at snapshot=%d; its first snapshot is %d"
-              .formatted(view, snapshotId, backfill.readySnapshotId()));
+              .formatted(view, snapshotId, firstSnapshotId));
     }
     SourceGap gap = log.getState().getSources().findGap(view, snapshotId);
     if (gap == null) {

@@ -493,8 +493,8 @@ final class RemoteReads {
       Request request, RequestContext context) {
     List<QueryPart> parts = new ArrayList<>(request.parts().size());
     for (EncodedPart part : request.parts()) {
-      Query query = tryParseQuery(part.queryText(), request.snapshotId());
-      if (query == null || query.view().id() != part.viewId()) {
+      Query query = tryParseQuery(part, request.snapshotId());
+      if (query == null) {
         return CompletableFuture.failedFuture(
             RequestException.unavailable(
                 "node " + self.nodeId() + " has another version of the schema"));
@@ -512,9 +512,14 @@ final class RemoteReads {
     return localReader.read(parts, request.snapshotId(), executor, context);
   }
 
-  private @Nullable Query tryParseQuery(String queryText, long snapshotId) {
+  private @Nullable Query tryParseQuery(EncodedPart part, long snapshotId) {
     try {
-      return views.getParser(log.getState().findReadSchema(snapshotId)).parse(queryText);
+      Query query = views.getParser().parseForView(part.viewId(), part.queryText());
+      return query != null
+          ? query
+          : views
+              .getParser(log.getState().findReadSchema(snapshotId))
+              .parseForView(part.viewId(), part.queryText());
     } catch (RequestException e) {
       return null;
     }

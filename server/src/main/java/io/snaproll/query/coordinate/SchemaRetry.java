@@ -10,9 +10,9 @@ import java.util.concurrent.Future;
 import java.util.function.Supplier;
 
 /**
- * Lets a node deny that a view exists only from a schema that is as new as the request. A node
- * whose log lags would otherwise answer 404 for a view that the same session has read on another
- * node, and clients do not retry a 404. Thread-safe.
+ * Lets a node refuse a read for its view or columns only by a schema that is as new as the request.
+ * A node whose log lags would otherwise answer 404 or 400 for a query that the same session has
+ * sent to another node, and clients retry neither. Thread-safe.
  */
 public final class SchemaRetry {
   private final LogFollower log;
@@ -24,8 +24,8 @@ public final class SchemaRetry {
   }
 
   /**
-   * Runs {@code parseAndRead}, and once more on {@code executor} if it throws NOT_FOUND, or if its
-   * read fails with NOT_FOUND because the schema changed meanwhile.
+   * Runs {@code parseAndRead}. If the schema may have caused its refusal, this node applies every
+   * earlier commit, and runs it again on {@code executor} for as long as the schema has changed.
    */
   public <T> CompletableFuture<T> run(
       Executor executor, Supplier<CompletableFuture<T>> parseAndRead) {
@@ -34,20 +34,48 @@ public final class SchemaRetry {
     try {
       result = parseAndRead.get();
     } catch (RequestException e) {
-      if (e.code() != ErrorCode.NOT_FOUND) {
+      if (e.code() == ErrorCode.NOT_FOUND) {
+        // A tag that is not found may be among the missing commits too.
+        return retryAfterSync(executor, () -> runWhileChanging(executor, parseAndRead));
+      }
+      if (!mayDependOnDefinition(e)) {
         throw e;
       }
-      return retryAfterSync(executor, parseAndRead);
+      result = CompletableFuture.failedFuture(e);
     }
     if (result.state() == Future.State.SUCCESS) {
       return result;
     }
     return result.exceptionallyCompose(
         failure ->
-            getSchemaVersion() > version
-                    && RequestException.from(failure).code() == ErrorCode.NOT_FOUND
-                ? retryAfterSync(executor, parseAndRead)
-                : CompletableFuture.failedFuture(failure));
+            mayDependOnDefinition(RequestException.from(failure))
+                ? log.confirmState()
+                    .thenCompose(_ -> retryIfChanged(version, failure, executor, parseAndRead))
+                : retryIfChanged(version, failure, executor, parseAndRead));
+  }
+
+  private <T> CompletableFuture<T> runWhileChanging(
+      Executor executor, Supplier<CompletableFuture<T>> parseAndRead) {
+    int version = getSchemaVersion();
+    return CompletableFuture.completedFuture(parseAndRead)
+        .thenCompose(Supplier::get)
+        .exceptionallyCompose(failure -> retryIfChanged(version, failure, executor, parseAndRead));
+  }
+
+  private <T> CompletableFuture<T> retryIfChanged(
+      int version,
+      Throwable failure,
+      Executor executor,
+      Supplier<CompletableFuture<T>> parseAndRead) {
+    RequestException refusal = RequestException.from(failure);
+    return getSchemaVersion() > version
+            && (refusal.code() == ErrorCode.NOT_FOUND || mayDependOnDefinition(refusal))
+        ? retryAfterSync(executor, () -> runWhileChanging(executor, parseAndRead))
+        : CompletableFuture.failedFuture(failure);
+  }
+
+  private static boolean mayDependOnDefinition(RequestException refusal) {
+    return refusal.code() == ErrorCode.INVALID_REQUEST;
   }
 
   /** Runs {@code request} on {@code executor} once this node has applied every earlier commit. */

@@ -154,6 +154,7 @@ public final class ServeService {
             selector,
             locator,
             localReader,
+            views,
             new RemoteReads(
                 cluster.environment(),
                 cluster.memory(),
@@ -180,7 +181,7 @@ public final class ServeService {
    */
   public Query parse(Caller caller, String queryText) {
     caller.checkPermission(Permission.QUERY);
-    if (!lake.schema().hasDroppedViews()) {
+    if (!lake.schema().hasFormerViewNames()) {
       return views.getParser().parse(queryText, caller.filter());
     }
     String snapshot = QueryParser.findParameter(queryText, "snapshot");
@@ -193,7 +194,7 @@ public final class ServeService {
 
   /** Like {@link #parse}, for a query of a page that has {@code options}. */
   public Query parseForPage(Caller caller, String queryText, ReadOptions options) {
-    if (!options.fixesSnapshot() || !lake.schema().hasDroppedViews()) {
+    if (!options.fixesSnapshot() || !lake.schema().hasFormerViewNames()) {
       return parse(caller, queryText);
     }
     caller.checkPermission(Permission.QUERY);

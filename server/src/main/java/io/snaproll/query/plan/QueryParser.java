@@ -6,7 +6,6 @@ import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.schema.Grant;
 import io.snaproll.schema.Schema;
-import io.snaproll.schema.View;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 public final class QueryParser {
   private final Schema schema;
   private final Map<String, ViewColumns> viewsByName = new HashMap<>();
+  private final Map<Integer, ViewColumns> viewsById = new HashMap<>();
 
   public QueryParser(Schema schema) {
     this.schema = schema;
     ShapeBudget shapeBudget = new ShapeBudget();
-    for (View view : schema.views()) {
-      viewsByName.put(view.name(), ViewColumns.of(view, shapeBudget));
-    }
+    schema.views().forEach(view -> viewsById.put(view.id(), ViewColumns.of(view, shapeBudget)));
+    schema.namedViews().forEach(view -> viewsByName.put(view.name(), viewsById.get(view.id())));
   }
 
   public int getSchemaVersion() {
@@ -48,9 +47,34 @@ public final class QueryParser {
    *     another value of it; for a view without a grant, the same as for an unknown one
    */
   public Query parse(String text, @Nullable RowFilter filter) {
-    boolean encoded = text.indexOf('%') >= 0 || text.indexOf('+') >= 0;
+    boolean encoded = isEncoded(text);
     int end = findDelimiter(text, '?', 0, text.length());
-    QueryBuilder builder = startQuery(decode(text.substring(0, end), encoded), filter);
+    return parseParameters(
+        startQuery(decode(text.substring(0, end), encoded), filter), text, end, encoded);
+  }
+
+  /**
+   * Parses the query of another node, whose schema may give {@code viewId} another name. Returns
+   * null if this schema lacks the view.
+   */
+  public @Nullable Query parseForView(int viewId, String text) {
+    ViewColumns columns = viewsById.get(viewId);
+    return columns == null
+        ? null
+        : parseParameters(
+            new QueryBuilder(columns, null, Grant.NONE),
+            text,
+            findDelimiter(text, '?', 0, text.length()),
+            isEncoded(text));
+  }
+
+  private static boolean isEncoded(String text) {
+    return text.indexOf('%') >= 0 || text.indexOf('+') >= 0;
+  }
+
+  private static Query parseParameters(
+      QueryBuilder builder, String text, int viewNameEnd, boolean encoded) {
+    int end = viewNameEnd;
     char[] characters = text.toCharArray();
     for (int start = end + 1; start < text.length(); start = end + 1) {
       end = findDelimiter(text, '&', start, text.length());
@@ -81,7 +105,7 @@ public final class QueryParser {
     if (columns == null) {
       throw new RequestException(
           ErrorCode.NOT_FOUND,
-          "view=%s does not exist; the views are %s".formatted(viewName, schema.views()));
+          "view=%s does not exist; the views are %s".formatted(viewName, schema.namedViews()));
     }
     return new QueryBuilder(columns, grant == Grant.OWN_ROWS ? filter : null, grant);
   }

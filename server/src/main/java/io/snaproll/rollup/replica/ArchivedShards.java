@@ -170,10 +170,12 @@ public final class ArchivedShards {
     }
   }
 
-  /** Only the checkpoint of a tag is sure to have a view that the served shard has dropped. */
+  /**
+   * Only the checkpoint of a pin or tag is sure to have a view that the served shard has dropped.
+   */
   private boolean needsArchive(Shard served, List<Query> queries, long snapshotId) {
     return !served.canRead(snapshotId)
-        || (!canRead(served, queries, snapshotId) && checkpoints.isTagged(snapshotId));
+        || (!canRead(served, queries, snapshotId) && checkpoints.isHeld(snapshotId));
   }
 
   private static boolean canRead(Shard shard, List<Query> queries, long snapshotId) {

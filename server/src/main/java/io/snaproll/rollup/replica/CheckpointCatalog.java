@@ -47,7 +47,7 @@ public final class CheckpointCatalog {
   public CheckpointCatalog(Environment environment, Lake lake, LogFollower log, Path directory) {
     this.environment = environment;
     this.log = log;
-    checkpoints = new ShardCheckpoints(lake, id -> log.getState().isTagged(id));
+    checkpoints = new ShardCheckpoints(lake, id -> log.getState().isHeld(id));
     segments = new SegmentCache(directory, lake.store(), checkpoints, environment::monotonicMillis);
     writer =
         new CheckpointWriter(

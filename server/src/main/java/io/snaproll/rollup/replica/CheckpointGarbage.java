@@ -1,5 +1,6 @@
 package io.snaproll.rollup.replica;
 
+import com.google.common.primitives.Longs;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Retention;
@@ -25,12 +26,12 @@ final class CheckpointGarbage {
   private static final int MAX_SEGMENT_COUNT = 4_096;
 
   private final Lake lake;
-  private final Set<Long> taggedIds = new HashSet<>();
+  private final Set<Long> heldSnapshotIds = new HashSet<>();
   private final ShardCheckpoints checkpoints;
 
   CheckpointGarbage(Lake lake) {
     this.lake = lake;
-    checkpoints = new ShardCheckpoints(lake, taggedIds::contains);
+    checkpoints = new ShardCheckpoints(lake, heldSnapshotIds::contains);
   }
 
   /**
@@ -41,8 +42,9 @@ final class CheckpointGarbage {
   List<String> listExpiredKeys(
       Retention retention, Set<String> expiredSegmentKeys, long maxReplayFloorId)
       throws IOException {
-    taggedIds.clear();
-    retention.tags().forEach(tag -> taggedIds.add(tag.snapshotId()));
+    long[] heldIds = retention.listHeldSnapshotIds();
+    heldSnapshotIds.clear();
+    heldSnapshotIds.addAll(Longs.asList(heldIds));
     checkpoints.listAllShards();
     List<String> listedKeys = lake.store().list(SegmentKey.PREFIX);
     List<String> segmentKeys = new ArrayList<>(listedKeys);
@@ -53,7 +55,6 @@ final class CheckpointGarbage {
             .map(SegmentKey::tryParse)
             .filter(Objects::nonNull)
             .collect(Collectors.groupingBy(SegmentKey::shardId));
-    long[] heldIds = retention.listHeldSnapshotIds();
     List<String> keys = new ArrayList<>();
     ErasedRollups erasedRollups = new ErasedRollups(lake, retention);
     long replayFloorId = maxReplayFloorId;

@@ -366,7 +366,7 @@ final class CheckpointWriter {
       int version = LegacyCheckpoint.readSchemaVersion(payload);
       checkSchemaVersion(version);
       draft.legacySchema =
-          checkpoints.isTagged(draft.snapshotId)
+          checkpoints.isHeld(draft.snapshotId)
               ? lake.catalog().getVersions().schemas().get(version)
               : lake.schema();
       LegacyCheckpoint.convertTables(payload, draft.legacySchema, writer);

@@ -48,13 +48,13 @@ final class ShardCheckpoints {
   record Stored(Checkpoint checkpoint, byte @Nullable [] legacyContent) {}
 
   private final Lake lake;
-  private final LongPredicate isTagged;
+  private final LongPredicate isHeld;
 
   /** By shard, the listed snapshot ids, each with its checkpoint if that has been read. */
   private final List<ConcurrentNavigableMap<Long, Optional<Checkpoint>>> known = new ArrayList<>();
 
-  ShardCheckpoints(Lake lake, LongPredicate isTagged) {
-    this.isTagged = isTagged;
+  ShardCheckpoints(Lake lake, LongPredicate isHeld) {
+    this.isHeld = isHeld;
     this.lake = lake;
     for (int shardId = 0; shardId < lake.config().shardCount(); shardId++) {
       known.add(
@@ -115,11 +115,11 @@ final class ShardCheckpoints {
    */
   boolean hasReadableViews(int schemaVersion, long snapshotId) {
     return lake.catalog().getVersions().keepsViewsOf(schemaVersion, snapshotId)
-        || !isTagged(snapshotId);
+        || !isHeld(snapshotId);
   }
 
-  boolean isTagged(long snapshotId) {
-    return isTagged.test(snapshotId);
+  boolean isHeld(long snapshotId) {
+    return isHeld.test(snapshotId);
   }
 
   /** Returns a checkpoint as it was last read or written, or null. */

@@ -44,9 +44,9 @@ final class SchemaCommand extends BaseCommand {
             "schema version %d is in effect from snapshot %d%n",
             version, changed.changes().get(version).snapshotId());
     printGrants("", changed);
-    for (ViewState view : changed.views()) {
+    for (ViewState view : changed.listViewsAndReplacements()) {
       if (view.schemaVersion() == version) {
-        waitForBackfill(client, view);
+        waitForBackfill(client, view, !changed.views().contains(view));
       }
     }
     SourceCommand.awaitCreatedSources(client, ddl, getOut());
@@ -60,7 +60,12 @@ final class SchemaCommand extends BaseCommand {
               "-- version %d, from snapshot %d%n%s%n%n",
               change.version(), change.snapshotId(), change.ddl().strip());
     }
-    schema.views().forEach(view -> getOut().println("-- " + describeView(view)));
+    for (ViewState view : schema.views()) {
+      getOut().println("-- " + describeView(view));
+      if (view.replacement() != null) {
+        getOut().println("-- the replacement of " + describeView(view.replacement()));
+      }
+    }
     printGrants("-- ", schema);
   }
 
@@ -68,13 +73,13 @@ final class SchemaCommand extends BaseCommand {
     getOut().println(prefix + "views granted to sellers: " + schema.sellerViews());
   }
 
-  private void waitForBackfill(NodeClient client, ViewState created)
+  private void waitForBackfill(NodeClient client, ViewState created, boolean isReplacement)
       throws IOException, InterruptedException {
     int nextPrintedPercent = 0;
     ViewState view = created;
     while (view.firstSnapshotId() == null) {
       if (view.failure() != null) {
-        throw new IOException(describeView(view));
+        throw new IOException((isReplacement ? "the replacement of " : "") + describeView(view));
       }
       if (view.backfillPercent() >= nextPrintedPercent) {
         getOut().println(describeView(view));
@@ -85,7 +90,7 @@ final class SchemaCommand extends BaseCommand {
       // Behind a load balancer, the next node may not have the change yet.
       if (schema.version() >= created.schemaVersion()) {
         view =
-            schema.views().stream()
+            schema.listViewsAndReplacements().stream()
                 .filter(
                     other ->
                         other.name().equals(created.name())
@@ -94,7 +99,9 @@ final class SchemaCommand extends BaseCommand {
                 .orElseThrow(
                     () ->
                         new IOException(
-                            "view " + created.name() + " was dropped during its backfill"));
+                            "view "
+                                + created.name()
+                                + " was dropped, renamed or replaced during its backfill"));
       }
     }
     getOut().println(describeView(view));

@@ -31,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -93,6 +94,13 @@ public final class NodeClient {
       List<String> sellerViews,
       List<Change> changes,
       List<String> warnings) {
+    /** Returns the views, and after each its replacement. */
+    public List<ViewState> listViewsAndReplacements() {
+      return views.stream()
+          .flatMap(view -> Stream.concat(Stream.of(view), Stream.ofNullable(view.replacement())))
+          .toList();
+    }
+
     /** {@code schemaVersion} is the version that created the view. */
     public record ViewState(
         String name,
@@ -101,7 +109,8 @@ public final class NodeClient {
         int backfillPercent,
         @Nullable Long backfillRemainingMs,
         @Nullable Long firstSnapshotId,
-        @Nullable String failure) {}
+        @Nullable String failure,
+        @Nullable ViewState replacement) {}
 
     /** The DDL that leads to {@code version}. */
     public record Change(int version, long snapshotId, String ddl) {}

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the event files of one snapshot, past or present, for {@link TableSql}. Immutable. */
@@ -74,8 +75,10 @@ public final class SnapshotSql {
 
   /** Returns the views that a cluster answers for at the snapshot. */
   List<View> listReadableViews() {
-    boolean isTagged = manifest.tags().stream().anyMatch(tag -> tag.snapshotId() == snapshotId);
-    Schema schema = isTagged ? lake.catalog().findTaggedSchema(snapshotId) : lake.schema();
+    boolean isHeld =
+        Stream.concat(manifest.pins().stream(), manifest.tags().stream())
+            .anyMatch(hold -> hold.snapshotId() == snapshotId);
+    Schema schema = lake.catalog().findReadSchema(snapshotId, isHeld);
     Sources sources = manifest.sources();
     return lake.catalog().getVersions().listReadyViews(schema, snapshotId).stream()
         .filter(view -> sources == null || sources.findGap(view, snapshotId) == null)

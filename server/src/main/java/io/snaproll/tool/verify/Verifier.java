@@ -120,7 +120,7 @@ public final class Verifier {
       }
       return views.stream().filter(view -> viewNames.contains(view.name())).toList();
     }
-    for (View view : lake.schema().views()) {
+    for (View view : lake.schema().namedViews()) {
       if (views.stream().noneMatch(readable -> readable.id() == view.id())) {
         log.printf("%s: skipped, because it was not ready at snapshot %d%n", view, snapshotId);
       }

@@ -1,0 +1,78 @@
+package io.snaproll.schema;
+
+import io.snaproll.schema.syntax.Lexer;
+import io.snaproll.schema.syntax.TokenReader;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A CREATE MATERIALIZED VIEW statement with all that fixes its meaning, so that a later rename or
+ * release does not change it. The text takes less memory than its tokens. Immutable; the methods
+ * need the stack of a {@link CompilerThread}.
+ */
+record ViewSource(String sql, int ddlVersion, ZoneResolver zones, ViewInputs inputs) {
+  /** The words up to the view's name. */
+  record Prefix(boolean replaces, boolean skipsExisting, String name) {
+    /** Returns null, and reads nothing, if the statement is of another kind. */
+    static @Nullable Prefix tryParse(DdlReader reader) {
+      TokenReader tokens = reader.tokens;
+      boolean replaces = tokens.acceptAll("create", "or", "replace", "materialized", "view");
+      if (!replaces && !tokens.acceptAll("create", "materialized", "view")) {
+        return null;
+      }
+      boolean skipsExisting = tokens.acceptAll("if", "not", "exists");
+      if (replaces && skipsExisting) {
+        throw new SchemaException("OR REPLACE and IF NOT EXISTS exclude each other");
+      }
+      return new Prefix(replaces, skipsExisting, reader.readName());
+    }
+  }
+
+  ViewSource withInputs(ViewInputs otherInputs) {
+    return new ViewSource(sql, ddlVersion, zones, otherInputs);
+  }
+
+  TermCompiler createTermCompiler() {
+    return new TermCompiler(zones, ddlVersion);
+  }
+
+  boolean needsPlan() {
+    return parse(ViewStatement::parse).findSummedTable(inputs) == null;
+  }
+
+  ViewDeclaration bindDeclaration(String name) {
+    return parse(
+        reader ->
+            RelationBinder.bindView(
+                name, ViewStatement.parse(reader), inputs, createTermCompiler()));
+  }
+
+  View compileView(
+      int viewId, String name, @Nullable ViewPlan plan, Supplier<ViewDeclaration> declaration) {
+    return plan == null
+        ? parse(this::compileSums).createView(viewId, name, declaration)
+        : new PlanBinder(inputs.tables(), zones, ddlVersion)
+            .bindView(viewId, name, plan, parse(ViewStatement.Header::parse).sql(), declaration);
+  }
+
+  private ViewCompiler compileSums(DdlReader reader) {
+    ViewStatement statement = ViewStatement.parse(reader);
+    Table table = statement.findSummedTable(inputs);
+    if (table == null) {
+      throw new SchemaException("the view has no stored plan");
+    }
+    return new ViewCompiler(statement, table, zones, ddlVersion);
+  }
+
+  /** {@code parser} starts behind the view's name. */
+  private <T> T parse(Function<DdlReader, T> parser) {
+    return DdlReader.compileInGrammar(
+        Lexer.split(sql).getFirst(),
+        ddlVersion,
+        reader -> {
+          var _ = Prefix.tryParse(reader);
+          return parser.apply(reader);
+        });
+  }
+}

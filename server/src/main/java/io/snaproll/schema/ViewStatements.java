@@ -1,0 +1,380 @@
+package io.snaproll.schema;
+
+import com.google.common.collect.Lists;
+import io.snaproll.schema.syntax.StatementText;
+import io.snaproll.schema.syntax.TokenReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compiles the statements of a script that create, replace, refresh, rename and drop views.
+ *
+ * <p>A name has at most one <em>named</em> view, which answers its queries, and one
+ * <em>replacement</em>, which is maintained under a new id until a {@link ViewSwitch} gives it the
+ * name. A plan contains those of the views that it reads, so a new definition gives each of its
+ * dependants a replacement too. One thread uses it.
+ */
+final class ViewStatements {
+  private final ScriptContext script;
+  private final List<Table> tables;
+  private final GrantCompiler grants;
+
+  /** By ascending id. */
+  private final List<DeclaredView> views = new ArrayList<>();
+
+  private final Set<Integer> replacementIds = new HashSet<>();
+
+  /** By view id. New DDL has the final ones only after its last statement. */
+  private final Map<Integer, ViewPlan> plans;
+
+  private final Map<Integer, ViewPlan.Output> plannedOutputs = new HashMap<>();
+  private final ArrangementPool arrangements;
+
+  /** The lineages to which this script has given another definition. */
+  private final Set<Integer> redefinedLineageIds = new HashSet<>();
+
+  /** Keeps the script's new views from being compiled again. */
+  private final List<View> validatedViews = new ArrayList<>();
+
+  private final int firstViewId;
+  private int nextViewId;
+
+  /** {@code tables} is the list that the script's statements change. */
+  ViewStatements(
+      ScriptContext script,
+      @Nullable Schema base,
+      List<Table> tables,
+      Map<Integer, ViewPlan> plans,
+      ArrangementPool arrangements) {
+    this.script = script;
+    this.tables = tables;
+    this.plans = plans;
+    this.arrangements = arrangements;
+    if (base != null) {
+      views.addAll(base.viewSet().views());
+      replacementIds.addAll(base.viewSet().replacementIds());
+      nextViewId = base.nextViewId();
+    }
+    firstViewId = nextViewId;
+    grants =
+        new GrantCompiler(
+            base == null ? Map.of() : base.viewSet().grantsById(),
+            tables,
+            views,
+            this::getViews,
+            firstViewId,
+            script.isNew());
+  }
+
+  /** Returns the named views and the replacements. */
+  List<DeclaredView> listViews() {
+    return views;
+  }
+
+  /** Returns false, and reads nothing, if the statement is of another kind. */
+  boolean tryCompileStatement(StatementText statement, DdlReader reader) {
+    TokenReader tokens = reader.tokens;
+    if (grants.tryCompileStatement(reader)) {
+      return true;
+    }
+    ViewSource.Prefix prefix = ViewSource.Prefix.tryParse(reader);
+    if (prefix != null) {
+      createView(prefix, statement);
+      return true;
+    }
+    if (script.version() == 0) {
+      return false;
+    }
+    if (tokens.acceptAll("drop", "materialized", "view")) {
+      dropViews(reader);
+    } else if (tokens.acceptAll("alter", "materialized", "view")) {
+      renameView(reader);
+    } else if (tokens.acceptAll("refresh", "materialized", "view")) {
+      tokens.accept("concurrently");
+      refreshView(getViews(reader.readName()).getLast());
+      tokens.acceptAll("with", "data");
+    } else {
+      return false;
+    }
+    tokens.expectEnd();
+    return true;
+  }
+
+  void applySwitch(ViewSwitch change) {
+    replacementIds.removeAll(change.publishedIds());
+    views.stream()
+        .filter(view -> change.droppedIds().contains(view.id()))
+        .toList()
+        .forEach(this::removeView);
+  }
+
+  /** Completes the script: it replaces the remaining dependants, and finishes the plans. */
+  ViewSet finishScript() {
+    if (!redefinedLineageIds.isEmpty()) {
+      List.copyOf(views).forEach(view -> updateDependant(view.lineageId()));
+    }
+    if (script.isNew()) {
+      views.stream()
+          .filter(view -> view.id() >= firstViewId && replacementIds.contains(view.id()))
+          .flatMap(view -> findViews(view.lineageId()).getFirst().listParents().stream())
+          .flatMap(parent -> Stream.ofNullable(findNewest(parent.lineageId())))
+          .forEach(this::requireStableParent);
+    }
+    plannedOutputs.forEach((viewId, output) -> plans.put(viewId, arrangements.createPlan(output)));
+    return new ViewSet(
+        List.copyOf(views), Set.copyOf(replacementIds), grants.copyGrants(), nextViewId);
+  }
+
+  private void createView(ViewSource.Prefix prefix, StatementText statement) {
+    String name = prefix.name();
+    List<DeclaredView> existing = findViews(name);
+    if (prefix.skipsExisting()
+        && (!existing.isEmpty() || TableStatements.findTable(tables, name) != null)) {
+      return;
+    }
+    if (script.isNew()) {
+      script.zones().releaseUnusedRules(Lists.transform(views, DeclaredView::compileView));
+    }
+    DeclaredView previous = prefix.replaces() && !existing.isEmpty() ? existing.getLast() : null;
+    ViewSource source = createSource(statement.toString(), previous);
+    int viewId = nextViewId++;
+    if (previous == null) {
+      DeclaredView view = declareView(new DeclaredView.Ids(viewId, viewId, viewId), name, source);
+      views.add(view);
+      if (script.ddlVersion() == SchemaDefinition.IMPLICIT_GRANT_DDL_VERSION) {
+        grants.grantOwnRows(view);
+      }
+    } else {
+      var ids = new DeclaredView.Ids(viewId, previous.lineageId(), viewId);
+      addReplacement(previous, declareView(ids, previous.name(), source));
+      redefinedLineageIds.add(previous.lineageId());
+    }
+  }
+
+  /** The new view reads the newest definition of each view. */
+  private ViewSource createSource(String sql, @Nullable DeclaredView replaced) {
+    ViewSource source = findInputs(sql);
+    if (replaced == null && replacementIds.isEmpty() && redefinedLineageIds.isEmpty()) {
+      return source;
+    }
+    List<DeclaredView> parents = source.inputs().listParents(source.bindDeclaration(""));
+    for (DeclaredView parent : parents) {
+      if (replaced != null && dependsOn(parent.lineageId(), replaced.lineageId())) {
+        throw new SchemaException(
+            "view %s cannot read %s, which would make it depend on itself"
+                .formatted(replaced, parent));
+      }
+      updateDependant(parent.lineageId());
+    }
+    ViewSource updated = findInputs(sql);
+    updated.inputs().listParents(updated.bindDeclaration("")).forEach(this::requireStableParent);
+    return updated;
+  }
+
+  private ViewSource findInputs(String sql) {
+    List<DeclaredView> newestViews =
+        replacementIds.isEmpty()
+            ? views
+            : views.stream().filter(view -> view.equals(findNewest(view.lineageId()))).toList();
+    return new ViewSource(
+        sql, script.ddlVersion(), script.zones(), ViewInputs.find(sql, tables, newestViews));
+  }
+
+  /** The replacements of separate changes switch or fail separately. */
+  private void requireStableParent(DeclaredView parent) {
+    if (parent.id() < firstViewId
+        && replacementIds.contains(parent.id())
+        && parent.definitionId() != findViews(parent.lineageId()).getFirst().definitionId()) {
+      throw new SchemaException(
+          "view %s is being replaced together with the views that read it; wait until its replacement is ready"
+              .formatted(parent));
+    }
+  }
+
+  private boolean dependsOn(int lineageId, int ancestorLineageId) {
+    Set<Integer> visitedIds = new HashSet<>();
+    List<Integer> pendingIds = new ArrayList<>(List.of(lineageId));
+    while (!pendingIds.isEmpty()) {
+      int id = pendingIds.removeLast();
+      DeclaredView view = findNewest(id);
+      if (visitedIds.add(id) && view != null) {
+        view.listParents().forEach(parent -> pendingIds.add(parent.lineageId()));
+      }
+    }
+    return visitedIds.contains(ancestorLineageId);
+  }
+
+  /** Replaces a view that reads, at any depth, a definition that this script has superseded. */
+  private void updateDependant(int lineageId) {
+    DeclaredView view = findNewest(lineageId);
+    if (view == null || view.source().inputs().views().isEmpty()) {
+      return;
+    }
+    boolean isOutdated = false;
+    for (DeclaredView parent : view.listParents()) {
+      updateDependant(parent.lineageId());
+      DeclaredView newest = findNewest(parent.lineageId());
+      isOutdated |=
+          newest != null
+              && newest.definitionId() != parent.definitionId()
+              && redefinedLineageIds.contains(parent.lineageId());
+    }
+    if (isOutdated) {
+      replaceDependant(view);
+    }
+  }
+
+  private void replaceDependant(DeclaredView view) {
+    List<DeclaredView> parents = new ArrayList<>();
+    try {
+      for (DeclaredView parent : view.listParents()) {
+        DeclaredView newest = findNewest(parent.lineageId());
+        if (newest != null) {
+          requireStableParent(newest);
+        }
+        parents.add(newest == null ? parent : newest.withName(parent.name(), script.version()));
+      }
+      ViewSource source = view.source().withInputs(view.source().inputs().update(tables, parents));
+      int viewId = nextViewId++;
+      var ids = new DeclaredView.Ids(viewId, view.lineageId(), viewId);
+      addReplacement(view, declareView(ids, view.name(), source));
+    } catch (SchemaException e) {
+      throw new SchemaException(
+          "the change would break the dependent view %s: %s; replace or drop it in the same change"
+              .formatted(view, e.getMessage()));
+    }
+    redefinedLineageIds.add(view.lineageId());
+  }
+
+  /** The definition stays, so no dependant changes. */
+  private void refreshView(DeclaredView view) {
+    if (view.id() >= firstViewId) {
+      return;
+    }
+    requireStableDefinition(view);
+    ViewSource source =
+        view.source().withInputs(view.source().inputs().update(tables, view.listParents()));
+    var ids = new DeclaredView.Ids(nextViewId++, view.lineageId(), view.definitionId());
+    addReplacement(view, declareView(ids, view.name(), source));
+  }
+
+  /** A refresh would take the replacement out of the change with whose dependants it switches. */
+  private void requireStableDefinition(DeclaredView view) {
+    if (view.definitionId() != findViews(view.lineageId()).getFirst().definitionId()) {
+      throw new SchemaException(
+          "view %s is being replaced; wait until its replacement is ready".formatted(view));
+    }
+  }
+
+  /** A view that has answered no query yet is superseded at once. */
+  private void addReplacement(DeclaredView previous, DeclaredView replacement) {
+    grants.inheritGrant(previous, replacement);
+    if (previous.id() >= firstViewId || replacementIds.contains(previous.id())) {
+      removeView(previous);
+    }
+    if (!findViews(previous.lineageId()).isEmpty()) {
+      replacementIds.add(replacement.id());
+    }
+    views.add(replacement);
+  }
+
+  private DeclaredView declareView(DeclaredView.Ids ids, String name, ViewSource source) {
+    if (!script.isNew()) {
+      return new DeclaredView(ids, name, source, plans.get(ids.viewId()));
+    }
+    if (source.needsPlan()) {
+      TermCompiler terms = source.createTermCompiler();
+      ViewPlan.Output output =
+          ViewPlanner.planView(source.bindDeclaration(name), tables, arrangements, terms);
+      ViewPlan plan = arrangements.createPlan(output);
+      PlanValidator.validatePlan(plan, terms);
+      plannedOutputs.put(ids.viewId(), output);
+      plans.put(ids.viewId(), plan);
+    }
+    DeclaredView view = new DeclaredView(ids, name, source, plans.get(ids.viewId()));
+    validatedViews.add(view.compileView());
+    return view;
+  }
+
+  private void renameView(DdlReader reader) {
+    boolean skipsMissing = reader.tokens.acceptAll("if", "exists");
+    String name = reader.readName();
+    if (!reader.tokens.acceptAll("rename", "to")) {
+      throw reader.tokens.createError(
+          "RENAME TO; use CREATE OR REPLACE MATERIALIZED VIEW for any other change");
+    }
+    String newName = reader.readName();
+    for (DeclaredView view : skipsMissing ? findViews(name) : getViews(name)) {
+      views.set(views.indexOf(view), view.withName(newName, script.version()));
+    }
+  }
+
+  private void dropViews(DdlReader reader) {
+    boolean skipsMissing = reader.tokens.acceptAll("if", "exists");
+    List<DeclaredView> dropped =
+        reader.tokens.readList(reader::readName).stream()
+            .flatMap(name -> (skipsMissing ? findViews(name) : getViews(name)).stream())
+            .toList();
+    dropViews(dropped, reader.readCascade());
+  }
+
+  /** Drops the views with their replacements, and with {@code cascades} their dependants too. */
+  void dropViews(List<DeclaredView> dropped, boolean cascades) {
+    dropped.forEach(view -> findViews(view.lineageId()).forEach(this::removeView));
+    // Before feature level 4, the log dropped a failed view with this statement.
+    if (!script.isNew() && !cascades) {
+      return;
+    }
+    for (DeclaredView view : dropped) {
+      List<DeclaredView> dependants =
+          views.stream().filter(other -> other.readsView(view)).toList();
+      if (!cascades && !dependants.isEmpty()) {
+        throw new SchemaException(
+            "view %s cannot be dropped, because the views %s read it; drop them first, or add CASCADE"
+                .formatted(view, dependants.stream().map(DeclaredView::name).distinct().toList()));
+      }
+      dropViews(dependants, true);
+    }
+  }
+
+  private void removeView(DeclaredView view) {
+    views.remove(view);
+    replacementIds.remove(view.id());
+    grants.removeView(view);
+  }
+
+  /** Returns each name once for each lineage that has it. */
+  Stream<String> streamNames() {
+    Set<Integer> lineageIds = new HashSet<>();
+    return views.stream().filter(view -> lineageIds.add(view.lineageId())).map(DeclaredView::name);
+  }
+
+  private @Nullable DeclaredView findNewest(int lineageId) {
+    List<DeclaredView> found = findViews(lineageId);
+    return found.isEmpty() ? null : found.getLast();
+  }
+
+  private List<DeclaredView> findViews(int lineageId) {
+    return views.stream().filter(view -> view.lineageId() == lineageId).toList();
+  }
+
+  /** Returns the view of a name, and then its replacement. */
+  List<DeclaredView> findViews(String name) {
+    return views.stream().filter(view -> view.name().equalsIgnoreCase(name)).toList();
+  }
+
+  private List<DeclaredView> getViews(String name) {
+    List<DeclaredView> found = findViews(name);
+    if (found.isEmpty()) {
+      throw new SchemaException(
+          "view " + name + " does not exist; the views are " + streamNames().toList());
+    }
+    return found;
+  }
+}

@@ -1,0 +1,12 @@
+package io.snaproll.schema;
+
+import java.util.List;
+
+/**
+ * A schema change that the log derives from the end of a backfill. It names views by id, because a
+ * view and its replacement have one name. The field names are part of the lake format.
+ *
+ * @param publishedIds replacements that take their names
+ * @param droppedIds the views that they replace, or views that failed
+ */
+public record ViewSwitch(List<Integer> publishedIds, List<Integer> droppedIds) {}
