@@ -747,7 +747,7 @@ components:
                   properties:
                     name: { type: string }
                     schema_version: { $ref: "#/components/schemas/Count" }
-                    state: { type: string, enum: [ready, backfilling, failed] }
+                    state: { type: string, enum: [ready, backfilling, restating, failed] }
                     backfill_percent: { type: integer, minimum: 0, maximum: 100 }
                     backfill_remaining_ms:
                       description: An estimate from the speed so far. Null unless a backfill has taken two steps and is unfinished.
@@ -891,7 +891,7 @@ components:
               status: { type: integer }
               code:
                 type: string
-                enum: [invalid_request, unauthenticated, forbidden, not_found, method_not_allowed, conflict, snapshot_expired, too_large, unprocessable, overloaded, internal, unavailable, view_overflow, view_failed]
+                enum: [invalid_request, unauthenticated, forbidden, not_found, method_not_allowed, conflict, snapshot_expired, too_large, unprocessable, overloaded, internal, unavailable, view_overflow, view_failed, view_restating]
               detail: { type: string }
 
   schemas:

@@ -1,6 +1,7 @@
 package io.snaproll.change;
 
 import io.snaproll.common.ByteReader;
+import io.snaproll.common.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -73,12 +74,22 @@ public final class EncodedRow {
     return length < 0x80 ? 1 : Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(length), 7);
   }
 
-  /** Returns a row with these encoded values and a weight of 1. They have under 64 bytes. */
+  /** Returns a row with these encoded values and a weight of 1. */
   public static EncodedRow ofValues(byte... values) {
-    byte[] array = new byte[1 + values.length];
-    array[0] = (byte) (2 * values.length);
-    System.arraycopy(values, 0, array, 1, values.length);
-    return new EncodedRow(array, 0);
+    return createRow(values, 0, values.length, 1);
+  }
+
+  /** Returns a plain row with these values. {@code weight} is not 0. */
+  public EncodedRow withWeight(long weight) {
+    return createRow(array, valuesOffset, countValueBytes(), weight);
+  }
+
+  private static EncodedRow createRow(byte[] values, int offset, int length, long weight) {
+    Accumulators sums = new Accumulators(1);
+    sums.setProducts(new long[] {1}, weight);
+    ByteWriter row = new ByteWriter();
+    sums.writeRow(values, offset, length, row);
+    return new EncodedRow(row.toByteArray(), 0);
   }
 
   public int countBytes() {

@@ -6,7 +6,10 @@ public enum ViewError {
   OVERFLOW(0),
 
   /** A join exceeded its budget of pairs. */
-  JOIN_BUDGET(1);
+  JOIN_BUDGET(1),
+
+  /** A join has yet to restate some rows. It removes the error when it has finished. */
+  RESTATING(2);
 
   private final int id;
 

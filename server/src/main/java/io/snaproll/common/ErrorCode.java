@@ -21,7 +21,10 @@ public enum ErrorCode {
   VIEW_OVERFLOW(409),
 
   /** The view is no longer maintained, and has to be replaced. */
-  VIEW_FAILED(409);
+  VIEW_FAILED(409),
+
+  /** The snapshot is within a restatement of the view; a later one can be read. */
+  VIEW_RESTATING(409);
 
   private final int httpStatus;
 

@@ -30,9 +30,13 @@ final class ArrangementUpdater {
   private final List<UnaryOperator> unaryOperators = new ArrayList<>();
   private final List<JoinSide> joinSides = new ArrayList<>();
   private final List<ArrangementUpdater> partners = new ArrayList<>();
+
+  /** Those whose {@link RowTree#isLarge} has changed in this snapshot. */
+  private final KeyHashes resizedKeys = new KeyHashes();
+
   private @Nullable ChangeBatch batch;
   private int lastChangeCount;
-  private boolean hasBudgetedGroups;
+  private boolean sumsGroups;
   private List<KeyChanges> slice = List.of();
 
   /** Counts the unary operators, and then the joins, that have finished {@link #slice}. */
@@ -52,18 +56,48 @@ final class ArrangementUpdater {
     unaryOperators.add(UnaryOperator.create(rows, editor));
   }
 
-  void addJoin(
-      OperatorRows rows, int inputIndex, ArrangementUpdater partner, @Nullable PairBudget budget) {
+  /** Returns the index of {@code partner} in {@link KeyChanges#partnerTrees}. */
+  int addPartner(ArrangementUpdater partner) {
     if (!partners.contains(partner)) {
       partners.add(partner);
     }
-    joinSides.add(new JoinSide(rows, inputIndex, partners.indexOf(partner), budget));
-    hasBudgetedGroups |= budget != null && arrangement.isGrouped();
+    return partners.indexOf(partner);
   }
 
-  /** Returns whether the rows are groups, and a join with a budget reads them. */
-  boolean hasBudgetedGroups() {
-    return hasBudgetedGroups;
+  void addJoin(JoinSide side, boolean joinSumsGroups) {
+    joinSides.add(side);
+    sumsGroups |= joinSumsGroups && arrangement.isGrouped();
+  }
+
+  /** Returns whether its changes go through {@link PendingGroups}. */
+  boolean sumsGroups() {
+    return sumsGroups;
+  }
+
+  int getArrangementId() {
+    return arrangement.id();
+  }
+
+  void beginSnapshot() {
+    resizedKeys.removeAll();
+  }
+
+  /** Returns {@link RowTree#isLarge} as of the start of the snapshot. */
+  boolean wasLarge(RowTree tree) throws IOException {
+    return tree.isLarge() != resizedKeys.containsKey(tree.rootKey);
+  }
+
+  /** Returns the root key of one of its trees, without the id. */
+  byte[] copyKey(RowTree tree) {
+    return Arrays.copyOfRange(tree.rootKey, encodedId.length, tree.rootKey.length);
+  }
+
+  long readWeight(EncodedRow row) {
+    return RowDecoder.readWeight(arrangement, row);
+  }
+
+  KeyVersion readVersion(RowTree tree, List<Delta> undoneDeltas) throws IOException {
+    return KeyVersion.read(arrangement, tree, undoneDeltas);
   }
 
   /** Returns a buffer for the accumulators of one row. */
@@ -123,10 +157,14 @@ final class ArrangementUpdater {
     TreePrefetcher.loadRoots(openTrees(), pages.store);
     TreePrefetcher.loadPaths(slice, pages);
     for (KeyChanges key : slice) {
+      boolean wasLarge = key.tree.isLarge();
       for (EncodedRow change : key.changes) {
         output.recordInput(UPDATE_COST_BYTES + key.tree.rootKey.length + change.countBytes());
         applyChange(key, change);
         pages.flushIfFull();
+      }
+      if (key.tree.isLarge() != wasLarge && !joinSides.isEmpty()) {
+        resizedKeys.toggleKey(key.tree.rootKey);
       }
       key.tree.releaseLargeRoot();
     }
@@ -150,7 +188,7 @@ final class ArrangementUpdater {
   }
 
   /** Returns this arrangement's tree for the key that starts at {@code keyOffset}. */
-  private RowTree openTree(byte[] otherRootKey, int keyOffset) {
+  RowTree openTree(byte[] otherRootKey, int keyOffset) {
     int keyLength = otherRootKey.length - keyOffset;
     byte[] rootKey = Arrays.copyOf(encodedId, encodedId.length + keyLength);
     System.arraycopy(otherRootKey, keyOffset, rootKey, encodedId.length, keyLength);

@@ -12,11 +12,14 @@ import java.util.Set;
 
 /**
  * Counts the pairs of rows that the joins of two arrangements try in one snapshot and bucket.
- * Beyond {@link ViewPlan.Join#pairBudget} it fails their views, and stores an entry that stops the
- * joins for good: 0, 0xFF and the two ids. One thread at a time uses it.
+ * Beyond {@link ViewPlan.Budgets#maxPairCount} it fails their views, and stores an entry that stops
+ * the joins for good: 0, 0xFF and the two ids. One thread at a time uses it.
  */
 final class PairBudget {
   private static final byte[] EXCEEDED_VALUE = {1};
+
+  /** Weights multiply at little cost, so the limit of stored pairs is lower by this factor. */
+  private static final int MIN_PAIR_COST = 4;
 
   private enum State {
     UNREAD,
@@ -33,7 +36,7 @@ final class PairBudget {
 
   PairBudget(PageStore store, ViewPlan.Join join) {
     this.store = store;
-    maxPairCount = join.pairBudget();
+    maxPairCount = join.budgets().maxPairCount();
     ByteWriter writer = new ByteWriter();
     writer.writeByte(0);
     writer.writeByte(0xFF);
@@ -45,6 +48,10 @@ final class PairBudget {
 
   void addViews(List<View> joinViews) {
     views.addAll(joinViews);
+  }
+
+  Set<View> getViews() {
+    return views;
   }
 
   void beginSnapshot() {
@@ -61,7 +68,7 @@ final class PairBudget {
   /** Counts the pairs of two weighted rows. Returns false if they exceed the budget. */
   boolean tryAddPairs(long weight, long otherWeight, OperatorOutput output) {
     long count = LongMath.saturatedMultiply(Math.abs(weight), Math.abs(otherWeight));
-    pairCount = LongMath.saturatedAdd(pairCount, count);
+    pairCount = LongMath.saturatedAdd(pairCount, Math.max(MIN_PAIR_COST, count));
     if (pairCount <= maxPairCount) {
       return true;
     }

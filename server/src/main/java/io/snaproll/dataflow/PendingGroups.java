@@ -10,8 +10,8 @@ import java.util.Map;
 
 /**
  * Sums the changes of groups across the batches of one snapshot. A changed group is paired with all
- * rows of its key, so a large commit would otherwise repeat that work, and count it against the
- * {@link PairBudget}, once for each batch. One thread at a time uses it.
+ * rows of its key, so a large commit would otherwise repeat that work once for each batch, unless
+ * the key is among the {@link DeferredKeys}. One thread at a time uses it.
  */
 final class PendingGroups {
   private static final int GROUP_OVERHEAD_BYTES = 200;

@@ -49,8 +49,12 @@ final class RowDecoder {
   }
 
   /** Returns the weight with which operators see a stored row, which is 0 if they do not. */
-  long readWeight(EncodedRow row) {
+  static long readWeight(Arrangement arrangement, EncodedRow row) {
     return !arrangement.isGrouped() ? row.readWeight() : row.hasZeroCount() ? 0 : 1;
+  }
+
+  long readWeight(EncodedRow row) {
+    return readWeight(arrangement, row);
   }
 
   boolean hasNullKey(byte[] rootKey) {

@@ -66,6 +66,11 @@ final class RowTree {
     return root;
   }
 
+  /** Returns whether the tree is not flat, which typically takes three leaves' worth of rows. */
+  boolean isLarge() throws IOException {
+    return getRoot().getLevel() > 0;
+  }
+
   /** Frees a root of long rows, so that many trees can be open. */
   void releaseLargeRoot() {
     if (root != null && root.getValue().length > MAX_RETAINED_ROOT_BYTES) {

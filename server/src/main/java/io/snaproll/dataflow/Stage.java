@@ -16,6 +16,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +38,7 @@ public final class Stage {
    */
   public record Sizes(int pageBytes, long batchBytes, long cacheBytes) {}
 
-  private record BudgetId(int leftId, int rightId, long pairBudget) {}
+  private record BudgetId(int leftId, int rightId, long maxPairCount) {}
 
   private final Sizes sizes;
   private final PageCache pages;
@@ -44,6 +46,7 @@ public final class Stage {
   private final Int2ObjectMap<ArrangementUpdater> updatersById = new Int2ObjectOpenHashMap<>();
   private final List<ArrangementUpdater> updaters = new ArrayList<>();
   private final Map<BudgetId, PairBudget> budgets = new HashMap<>();
+  private final List<Restatement> restatements = new ArrayList<>();
   private final PendingGroups pendingGroups = new PendingGroups();
 
   /** The bytes of the batch. */
@@ -53,6 +56,12 @@ public final class Stage {
 
   /** The size of {@link #updaters} while the batch is open. */
   private int nextUpdaterIndex;
+
+  /** The size of {@link #restatements} until the end of a snapshot. */
+  private int nextRestatementIndex;
+
+  /** Set from {@link #endSnapshot} until the restatements start. */
+  private @Nullable RestatementSchedule schedule;
 
   /** The changes of an arrangement that none of {@code views} reads are dropped. */
   public Stage(List<View> views, int stage, PageStore store, Sizes sizes) {
@@ -71,9 +80,14 @@ public final class Stage {
     }
     operatorsBySource.values().forEach(this::addOperator);
     nextUpdaterIndex = updaters.size();
+    nextRestatementIndex = restatements.size();
   }
 
-  public void beginSnapshot() {
+  public void beginSnapshot() throws IOException {
+    for (Restatement restatement : restatements) {
+      restatement.beginSnapshot();
+    }
+    updaters.forEach(ArrangementUpdater::beginSnapshot);
     budgets.values().forEach(PairBudget::beginSnapshot);
   }
 
@@ -89,7 +103,8 @@ public final class Stage {
   }
 
   /** Hands all remaining changes to {@link #resume}, which must have returned true. */
-  public void endSnapshot() {
+  public void endSnapshot(RestatementSchedule snapshotSchedule) {
+    schedule = snapshotSchedule;
     addPendingGroups();
     closeBatch();
   }
@@ -107,7 +122,41 @@ public final class Stage {
         arrays.clear();
       }
     }
+    if (schedule != null) {
+      for (Restatement restatement : restatements) {
+        restatement.endSnapshot(schedule);
+      }
+      schedule = null;
+      nextRestatementIndex = 0;
+    }
+    for (; nextRestatementIndex < restatements.size(); nextRestatementIndex++) {
+      if (!restatements.get(nextRestatementIndex).resume(output)) {
+        return false;
+      }
+    }
     return true;
+  }
+
+  /** Returns the ascending ids of the views that the finished snapshot has left unrestated. */
+  public List<Integer> listRestatingViewIds() throws IOException {
+    Set<Integer> ids = new TreeSet<>();
+    for (Restatement restatement : restatements) {
+      if (restatement.isUnfinished()) {
+        restatement.views.forEach(view -> ids.add(view.id()));
+      }
+    }
+    return List.copyOf(ids);
+  }
+
+  /** Returns the ascending ids of the views that have exceeded a {@link PairBudget}. */
+  public List<Integer> listFailedViewIds() throws IOException {
+    Set<Integer> ids = new TreeSet<>();
+    for (PairBudget budget : budgets.values()) {
+      if (budget.isExceeded()) {
+        budget.getViews().forEach(view -> ids.add(view.id()));
+      }
+    }
+    return List.copyOf(ids);
   }
 
   /** Each view has compiled the operator with its own flows. */
@@ -122,13 +171,36 @@ public final class Stage {
                 views, view -> operatorsByView.getOrDefault(view, operator).flows()));
     ArrangementUpdater first = getUpdater(operator.inputs().getFirst());
     if (operator.source() instanceof ViewPlan.Join join) {
-      ArrangementUpdater second = getUpdater(operator.inputs().getLast());
-      PairBudget budget = findBudget(join, views);
-      first.addJoin(rows, 0, second, budget);
-      second.addJoin(rows, 1, first, budget);
+      addJoin(join, rows, first, getUpdater(operator.inputs().getLast()));
     } else {
       first.addUnaryOperator(rows);
     }
+  }
+
+  private void addJoin(
+      ViewPlan.Join join, OperatorRows rows, ArrangementUpdater left, ArrangementUpdater right) {
+    PairBudget budget = findBudget(join, rows.views);
+    List<DeferredKeys> deferredKeys =
+        List.of(createDeferredKeys(join, left, right), createDeferredKeys(join, right, left));
+    for (int i = 0; i < 2; i++) {
+      JoinSide side = new JoinSide(rows, i, deferredKeys, budget);
+      (i == 0 ? left : right).addJoin(side, join.budgets().sumsGroups());
+      restatements.add(new Restatement(deferredKeys.get(1 - i), side, rows.views, join.budgets()));
+    }
+  }
+
+  private DeferredKeys createDeferredKeys(
+      ViewPlan.Join join, ArrangementUpdater smallSide, ArrangementUpdater largeSide) {
+    return new DeferredKeys(
+        new DeferredKeyStore(
+            pages,
+            editor,
+            sizes.pageBytes(),
+            join.id(),
+            smallSide.getArrangementId(),
+            largeSide.getArrangementId()),
+        smallSide,
+        largeSide);
   }
 
   private ArrangementUpdater getUpdater(Arrangement arrangement) {
@@ -141,12 +213,12 @@ public final class Stage {
   }
 
   private @Nullable PairBudget findBudget(ViewPlan.Join join, List<View> views) {
-    if (join.pairBudget() == 0) {
+    if (join.budgets().maxPairCount() == 0) {
       return null;
     }
     PairBudget budget =
         budgets.computeIfAbsent(
-            new BudgetId(join.leftId(), join.rightId(), join.pairBudget()),
+            new BudgetId(join.leftId(), join.rightId(), join.budgets().maxPairCount()),
             _ -> new PairBudget(pages.store, join));
     budget.addViews(views);
     return budget;
@@ -173,7 +245,7 @@ public final class Stage {
       if (updater == null) {
         continue;
       }
-      if (defersGroups && updater.hasBudgetedGroups()) {
+      if (defersGroups && updater.sumsGroups()) {
         pendingGroups.addChange(record, keyOffset, rowOffset, updater.getSums());
       } else {
         updater.getBatch(arrays).addChange(arrays.size(), keyOffset, rowOffset);

@@ -29,17 +29,42 @@ final class TreeCursor {
   private int nextLeafIndex;
 
   TreeCursor(RowTree tree) throws IOException {
+    this(tree, null);
+  }
+
+  /** Starts after the values of {@code previous}, which the tree need not have. */
+  TreeCursor(RowTree tree, @Nullable EncodedRow previous) throws IOException {
     this.tree = tree;
     Page root = tree.getRoot();
     int height = root.getLevel();
     leafValue = root.getValue();
     upperValues = height == 0 ? NO_VALUES : new byte[height][];
     upperOffsets = height == 0 ? NO_OFFSETS : new int[height];
-    if (height > 0) {
-      upperValues[height - 1] = root.getValue();
-      upperOffsets[height - 1] = Page.FIRST_ROW_OFFSET;
-      descend(height, null);
+    EncodedRow lowerBound = null;
+    for (int level = height; level > 0; level--) {
+      byte[] value =
+          level == height
+              ? root.getValue()
+              : readValue(tree.createPageKey(level, lowerBound), null);
+      int offset = Page.FIRST_ROW_OFFSET;
+      for (; isAtMost(value, offset, previous); offset = lowerBound.end) {
+        lowerBound = new EncodedRow(value, offset);
+      }
+      upperValues[level - 1] = value;
+      upperOffsets[level - 1] = offset;
     }
+    if (height > 0) {
+      descend(1, lowerBound);
+    }
+    while (isAtMost(leafValue, leafOffset, previous)) {
+      leafOffset = EncodedRow.findEnd(leafValue, leafOffset);
+    }
+  }
+
+  private static boolean isAtMost(byte[] value, int offset, @Nullable EncodedRow bound) {
+    return bound != null
+        && offset < value.length
+        && new EncodedRow(value, offset).compareValues(bound) <= 0;
   }
 
   /** Returns null after the last row. */

@@ -94,6 +94,10 @@ public record Backfill(
         : progress.position() == END_POSITION && progress.lastSnapshotId() <= snapshotId;
   }
 
+  public boolean isScanning() {
+    return getPosition() < PHASE_LENGTH;
+  }
+
   public boolean isReady() {
     return readySnapshotId != NOT_READY;
   }

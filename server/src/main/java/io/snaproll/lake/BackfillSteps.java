@@ -26,9 +26,9 @@ public final class BackfillSteps {
   /** Returns false only if the snapshot has no step, of any feature level. Does not block. */
   public boolean mayHaveStep(long snapshotId) {
     SchemaHistory history = catalog.getVersions().history();
-    if (history.isWithinSteps(snapshotId)) {
+    if (history.isWithinSteps(snapshotId) || !history.operatorReports().isEmpty()) {
       Snapshot snapshot = states.get().findSnapshot(snapshotId);
-      if (snapshot == null || snapshot.backfillStep() != null) {
+      if (snapshot == null ? history.isWithinSteps(snapshotId) : snapshot.backfillStep() != null) {
         return true;
       }
     }
@@ -38,9 +38,16 @@ public final class BackfillSteps {
 
   /** Blocks on the store for a snapshot that has left the state. */
   public @Nullable BackfillStep readStep(long snapshotId) throws IOException {
-    if (!catalog.getVersions().history().isWithinSteps(snapshotId)) {
-      return null;
-    }
+    return catalog.getVersions().history().isWithinSteps(snapshotId) ? loadStep(snapshotId) : null;
+  }
+
+  /** Returns {@link BackfillStep#restatedPairCount}, or 0. Blocks like {@link #readStep}. */
+  public long readRestatedPairCount(long snapshotId) throws IOException {
+    BackfillStep step = loadStep(snapshotId);
+    return step == null ? 0 : step.restatedPairCount();
+  }
+
+  private @Nullable BackfillStep loadStep(long snapshotId) throws IOException {
     LakeState state = states.get();
     Snapshot snapshot = state.findSnapshot(snapshotId);
     if (snapshot != null) {

@@ -46,6 +46,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.AdvanceBackfill.class, name = "advance_backfill"),
   @JsonSubTypes.Type(value = Command.TakeBackfillStep.class, name = "take_backfill_step"),
   @JsonSubTypes.Type(value = Command.ReportBackfill.class, name = "report_backfill"),
+  @JsonSubTypes.Type(value = Command.TakeRestatementStep.class, name = "take_restatement_step"),
+  @JsonSubTypes.Type(value = Command.ReportOperators.class, name = "report_operators"),
   @JsonSubTypes.Type(value = Command.StartSplit.class, name = "start_split"),
   @JsonSubTypes.Type(value = Command.FinishSplit.class, name = "finish_split"),
   @JsonSubTypes.Type(value = Command.StageErasurePart.class, name = "stage_erasure_part"),
@@ -232,6 +234,12 @@ public sealed interface Command {
    * Confirms that a bucket has merged every step of a view, or drops the view for {@code failure}.
    */
   record ReportBackfill(int viewId, int bucketId, @Nullable String failure) implements Command {}
+
+  /** Sets this snapshot's {@link BackfillStep#restatedPairCount}. From feature level 4. */
+  record TakeRestatementStep(long pairCount) implements Command {}
+
+  /** Replaces an older report of an operator bucket. From feature level 4. */
+  record ReportOperators(int bucketId, OperatorReport report) implements Command {}
 
   /** Adds a pending bucket, if {@code newBucketId} is the next id; see {@link BucketLayout}. */
   record StartSplit(int newBucketId) implements Command {}

@@ -431,6 +431,10 @@ public final class LakeState {
       case Command.AdvanceBackfill step ->
           schemaChanges.addListedStep(step, entry.snapshotId(), rules.featureLevel());
       case Command.TakeBackfillStep step -> schemaChanges.takeStep(step, entry);
+      case Command.TakeRestatementStep step ->
+          schemaChanges.takeRestatementStep(step, entry.snapshotId());
+      case Command.ReportOperators report ->
+          schemaChanges.reportOperators(report, entry.snapshotId());
       case Command.ReportBackfill report ->
           schemaChanges.report(report, entry.snapshotId(), rules.featureLevel());
       case Command.StartSplit(int newBucketId) -> {

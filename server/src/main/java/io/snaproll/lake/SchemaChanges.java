@@ -107,6 +107,21 @@ final class SchemaChanges {
     return new Outcome.Applied();
   }
 
+  /** An entry that has a step already ignores it. */
+  Outcome takeRestatementStep(Command.TakeRestatementStep command, long entryId) {
+    if (findStep(entryId) == null) {
+      lastStep = new BackfillStep(entryId, List.of(), 0, 0, command.pairCount());
+    }
+    return new Outcome.Applied();
+  }
+
+  Outcome reportOperators(Command.ReportOperators command, long entryId) {
+    if (command.report().updates(history.getOperatorReport(command.bucketId()))) {
+      history = history.putOperatorReport(command.bucketId(), command.report(), entryId);
+    }
+    return new Outcome.Applied();
+  }
+
   /** Returns the step of the entry that is being applied. */
   @Nullable BackfillStep findStep(long entryId) {
     return lastStep != null && lastStep.snapshotId() == entryId ? lastStep : null;

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  * @param droppedViewIds those of {@code backfills}, ascending; absent at feature level 1
  * @param splitSnapshotIds see {@link BucketLayout}; absent at feature level 1
  * @param replacedIdsById for each replacement that has not taken its name, the view that has it
+ * @param operatorReports by bucket id
  */
 public record SchemaHistory(
     long snapshotId,
@@ -29,14 +30,16 @@ public record SchemaHistory(
     Map<Integer, Backfill> backfills,
     List<Integer> droppedViewIds,
     List<Long> splitSnapshotIds,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Integer> replacedIdsById) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Integer> replacedIdsById,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, OperatorReport> operatorReports) {
   static final SchemaHistory EMPTY =
-      new SchemaHistory(0, List.of(), Map.of(), List.of(), List.of(), Map.of());
+      new SchemaHistory(0, List.of(), Map.of(), List.of(), List.of(), Map.of(), Map.of());
 
   public SchemaHistory {
     replacedIdsById = Objects.requireNonNullElse(replacedIdsById, Map.of());
     droppedViewIds = Objects.requireNonNullElse(droppedViewIds, List.of());
     splitSnapshotIds = Objects.requireNonNullElse(splitSnapshotIds, List.of());
+    operatorReports = Objects.requireNonNullElse(operatorReports, Map.of());
   }
 
   /** A change that is in effect from {@code snapshotId} on. */
@@ -66,6 +69,23 @@ public record SchemaHistory(
         getReadySnapshotId(view), version == 0 ? 0 : changes.get(version - 1).snapshotId());
   }
 
+  public OperatorReport getOperatorReport(int bucketId) {
+    return operatorReports.getOrDefault(bucketId, OperatorReport.NONE);
+  }
+
+  /** Returns the views that some bucket has reported as restating, and none as failed. */
+  public Set<Integer> listRestatingViewIds() {
+    Set<Integer> ids = new TreeSet<>();
+    operatorReports.values().forEach(report -> ids.addAll(report.restatingViewIds()));
+    operatorReports.values().forEach(report -> report.failedViewIds().forEach(ids::remove));
+    return ids;
+  }
+
+  public boolean hasFailedJoin(int viewId) {
+    return operatorReports.values().stream()
+        .anyMatch(report -> report.failedViewIds().contains(viewId));
+  }
+
   /** Returns the length of the DDL of the changes that lead to {@code version}. */
   public long sumDdlLength(int version) {
     return changes.stream()
@@ -93,14 +113,21 @@ public record SchemaHistory(
         backfills,
         droppedViewIds,
         splitSnapshotIds,
-        replacedIdsById);
+        replacedIdsById,
+        operatorReports);
   }
 
   SchemaHistory dropViews(Collection<Integer> viewIds) {
     Set<Integer> allIds = new TreeSet<>(droppedViewIds);
     viewIds.stream().filter(backfills::containsKey).forEach(allIds::add);
     return new SchemaHistory(
-            snapshotId, changes, backfills, List.copyOf(allIds), splitSnapshotIds, replacedIdsById)
+            snapshotId,
+            changes,
+            backfills,
+            List.copyOf(allIds),
+            splitSnapshotIds,
+            replacedIdsById,
+            operatorReports)
         .removeReplacements(viewIds);
   }
 
@@ -108,21 +135,34 @@ public record SchemaHistory(
     Map<Integer, Integer> updated = new TreeMap<>(replacedIdsById);
     updated.putAll(addedIdsById);
     return new SchemaHistory(
-        snapshotId, changes, backfills, droppedViewIds, splitSnapshotIds, updated);
+        snapshotId, changes, backfills, droppedViewIds, splitSnapshotIds, updated, operatorReports);
   }
 
   SchemaHistory removeReplacements(Collection<Integer> viewIds) {
     Map<Integer, Integer> updated = new TreeMap<>(replacedIdsById);
     updated.keySet().removeAll(viewIds);
     return new SchemaHistory(
-        snapshotId, changes, backfills, droppedViewIds, splitSnapshotIds, updated);
+        snapshotId, changes, backfills, droppedViewIds, splitSnapshotIds, updated, operatorReports);
   }
 
   SchemaHistory putBackfill(Backfill backfill, long entryId) {
     Map<Integer, Backfill> updated = new TreeMap<>(backfills);
     updated.put(backfill.viewId(), backfill);
     return new SchemaHistory(
-        entryId, changes, updated, droppedViewIds, splitSnapshotIds, replacedIdsById);
+        entryId,
+        changes,
+        updated,
+        droppedViewIds,
+        splitSnapshotIds,
+        replacedIdsById,
+        operatorReports);
+  }
+
+  SchemaHistory putOperatorReport(int bucketId, OperatorReport report, long entryId) {
+    Map<Integer, OperatorReport> updated = new TreeMap<>(operatorReports);
+    updated.put(bucketId, report);
+    return new SchemaHistory(
+        entryId, changes, backfills, droppedViewIds, splitSnapshotIds, replacedIdsById, updated);
   }
 
   /** Sets the last split, which has {@code splitIndex}. */
@@ -130,6 +170,7 @@ public record SchemaHistory(
     List<Long> updated =
         Stream.concat(splitSnapshotIds.stream().limit(splitIndex), Stream.of(splitSnapshotId))
             .toList();
-    return new SchemaHistory(entryId, changes, backfills, droppedViewIds, updated, replacedIdsById);
+    return new SchemaHistory(
+        entryId, changes, backfills, droppedViewIds, updated, replacedIdsById, operatorReports);
   }
 }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.snaproll.change.ChangeReader;
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
+import io.snaproll.dataflow.RestatementSchedule;
 import io.snaproll.lake.Backfill;
 import io.snaproll.lake.BackfillStep;
 import io.snaproll.lake.BackfillSteps;
@@ -34,7 +35,10 @@ import org.jspecify.annotations.Nullable;
  * between two snapshots is in the bucket's entries, so a restored replica continues like any other.
  * One thread at a time uses it.
  */
-final class BucketBackfills {
+final class BucketBackfills implements RestatementSchedule {
+  /** About 50 ms. So a small backfill needs no further steps for its restatements. */
+  private static final long RESTATED_PAIR_COUNT_PER_STEP = 1 << 17;
+
   /** The rows that some views get after the events of a snapshot. */
   record Scan(List<View> views, RankRange ranks) {}
 
@@ -65,6 +69,7 @@ final class BucketBackfills {
   private final List<Scan> scans = new ArrayList<>();
   private final Deque<DeferredSums.Reader> readers = new ArrayDeque<>();
   private int schemaVersion = -1;
+  private long currentSnapshotId;
   private @Nullable BackfillStep step;
   private @Nullable ByteWriter publishedChunk;
   private long unsavedBytes;
@@ -78,6 +83,7 @@ final class BucketBackfills {
 
   /** Prepares for the changes of {@code snapshotId}, which follows the last finished snapshot. */
   void beginSnapshot(long snapshotId) throws IOException {
+    currentSnapshotId = snapshotId;
     SchemaCatalog.Versions versions = lake.catalog().getVersions();
     Schema schema = versions.findSchema(snapshotId);
     if (schema.version() != schemaVersion) {
@@ -119,6 +125,25 @@ final class BucketBackfills {
   RankRange getCoveredKeys(int viewId) {
     UnfinishedView unfinished = viewsById.get(viewId);
     return unfinished == null ? RankRange.ALL : RankRange.clamp(0, unfinished.position);
+  }
+
+  @Override
+  public boolean isScanning(View view) {
+    UnfinishedView unfinished = viewsById.get(view.id());
+    BackfillStep own = findStep(view);
+    return unfinished != null
+        && (own == null ? unfinished.position : own.endPosition()) < Backfill.PHASE_LENGTH;
+  }
+
+  @Override
+  public long readStepPairCount(View view) throws IOException {
+    return findStep(view) != null
+        ? RESTATED_PAIR_COUNT_PER_STEP
+        : steps.readRestatedPairCount(currentSnapshotId);
+  }
+
+  private @Nullable BackfillStep findStep(View view) {
+    return step != null && step.viewIds().contains(view.id()) ? step : null;
   }
 
   List<Scan> listScans() {

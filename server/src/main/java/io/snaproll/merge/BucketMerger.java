@@ -153,8 +153,8 @@ final class BucketMerger implements Merger {
 
   /** An overflow is an entry of the index, so a restored replica reports it too. */
   @Override
-  public List<Command.ReportBackfill> listBackfillReports(long snapshotId) throws IOException {
-    List<Command.ReportBackfill> reports = new ArrayList<>();
+  public List<Command> listReports(long snapshotId) throws IOException {
+    List<Command> reports = new ArrayList<>();
     for (Backfill backfill : catalog.getVersions().listActiveBackfills()) {
       byte[] overflow = entries.get(ViewProjector.createOverflowKey(backfill.viewId()), 0);
       if (overflow != null) {

@@ -328,8 +328,7 @@ final class BucketReplica {
       if (!merger.isFinished()) {
         entries.limitBackfillEntries(2 * bufferBytes, context.environment().temporaryDirectory());
       }
-      List<Command.ReportBackfill> reports =
-          merger.listBackfillReports(range.end().snapshotId() - 1);
+      List<Command> reports = merger.listReports(range.end().snapshotId() - 1);
       return () -> {
         mergeState =
             merger.isFinished()
@@ -431,14 +430,24 @@ final class BucketReplica {
   }
 
   /** A report that is skipped or lost comes again with the next merge. */
-  private void proposeReports(List<Command.ReportBackfill> reports) {
+  private void proposeReports(List<Command> reports) {
     if (pendingReportCount == 0) {
       pendingReportCount = reports.size();
-      for (Command.ReportBackfill report : reports) {
-        context
-            .proposer()
-            .propose(report, _ -> context.coordinator().execute(() -> pendingReportCount--));
+      for (Command report : reports) {
+        context.proposer().propose(report, _ -> context.coordinator().execute(this::finishReport));
       }
+    }
+  }
+
+  /** An idle lake has no next merge, and a restatement advances only once it is reported. */
+  private void finishReport() {
+    if (--pendingReportCount == 0 && merger instanceof OperatorMerger operators) {
+      context.scheduleRetry(
+          () -> {
+            if (!merging && !stopped) {
+              proposeReports(operators.listReports(getSnapshotId()));
+            }
+          });
     }
   }
 

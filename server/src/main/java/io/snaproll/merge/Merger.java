@@ -20,6 +20,6 @@ sealed interface Merger permits BucketMerger, OperatorMerger {
   /** Returns the next changes, possibly none. After an exception the merger is invalid. */
   ChangeRange resume() throws IOException;
 
-  /** Returns what the bucket can report about the active backfills, once it has that snapshot. */
-  List<Command.ReportBackfill> listBackfillReports(long snapshotId) throws IOException;
+  /** Returns what the bucket can report to the log, once it has that snapshot. */
+  List<Command> listReports(long snapshotId) throws IOException;
 }

@@ -5,6 +5,7 @@ import io.snaproll.lake.BackfillSteps;
 import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Lake;
+import io.snaproll.lake.OperatorReport;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.runtime.Environment;
 import io.snaproll.schema.Schema;
@@ -40,6 +41,7 @@ final class OperatorMerger implements Merger {
   private @Nullable ChunkWriter chunks;
 
   private boolean isWithinSnapshot;
+  private OperatorReport report = OperatorReport.NONE;
 
   OperatorMerger(
       Lake lake, Environment environment, BackfillSteps steps, int bucketId, KeyIndex index) {
@@ -96,10 +98,11 @@ final class OperatorMerger implements Merger {
     return writer.takeRange();
   }
 
-  /** The key buckets report, because only their expressions can overflow. */
   @Override
-  public List<Command.ReportBackfill> listBackfillReports(long snapshotId) {
-    return List.of();
+  public List<Command> listReports(long snapshotId) {
+    return report.updates(lake.catalog().getVersions().history().getOperatorReport(bucketId))
+        ? List.of(new Command.ReportOperators(bucketId, report))
+        : List.of();
   }
 
   /** The input has the row changes of all buckets of the stage that this node has. */
@@ -125,13 +128,18 @@ final class OperatorMerger implements Merger {
       if (changeIndex < input.changes().size()) {
         operators.addChanges(input.changes().get(changeIndex), destinationId);
       } else if (changeIndex < stepCount) {
-        operators.endSnapshot();
+        operators.endSnapshot(backfills);
       } else {
         if (input.endsSnapshot()) {
           if (!backfills.finishSnapshot(writer)) {
             return false;
           }
           isWithinSnapshot = false;
+          report =
+              new OperatorReport(
+                  input.snapshotId(),
+                  operators.listRestatingViewIds(),
+                  operators.listFailedViewIds());
         }
         return true;
       }

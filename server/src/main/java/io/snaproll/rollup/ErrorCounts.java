@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param failedRowCount the sum of the cells' {@link View#errorCountIndex} accumulators
  */
-record ErrorCounts(long failedRowCount, long overflowCount, long joinBudgetCount) {
-  static final ErrorCounts NONE = new ErrorCounts(0, 0, 0);
+record ErrorCounts(
+    long failedRowCount, long overflowCount, long joinBudgetCount, long restatingCount) {
+  static final ErrorCounts NONE = new ErrorCounts(0, 0, 0, 0);
 
   /** The reserved time of {@link #failedRowCount}; those of the {@link ViewError}s follow it. */
   static final long FAILED_ROWS_TIME = 2 * TimeRanges.MIN_TIME;
@@ -76,21 +77,29 @@ record ErrorCounts(long failedRowCount, long overflowCount, long joinBudgetCount
     return new ErrorCounts(
         counts.get(FAILED_ROWS_TIME),
         counts.get(computeReservedTime(ViewError.OVERFLOW.id())),
-        counts.get(computeReservedTime(ViewError.JOIN_BUDGET.id())));
+        counts.get(computeReservedTime(ViewError.JOIN_BUDGET.id())),
+        counts.get(computeReservedTime(ViewError.RESTATING.id())));
   }
 
   /**
    * Returns if the view has no view-wide error.
    *
-   * @throws RequestException VIEW_FAILED or VIEW_OVERFLOW
+   * @throws RequestException VIEW_FAILED, VIEW_RESTATING or VIEW_OVERFLOW
    */
   void checkView(View view, long snapshotId) {
     if (joinBudgetCount != 0) {
       throw new RequestException(
           ErrorCode.VIEW_FAILED,
-          ("view=%s has failed by snapshot=%d: a join of many rows to many rows, or to an"
-                  + " aggregate, exceeded its budget of pairs; replace the view, and join on a key"
+          ("view=%s has failed by snapshot=%d: a join of many rows to many rows"
+                  + " exceeded its budget of pairs; replace the view, and join on a key"
                   + " that fewer rows share")
+              .formatted(view.name(), snapshotId));
+    }
+    if (restatingCount != 0) {
+      throw new RequestException(
+          ErrorCode.VIEW_RESTATING,
+          ("view=%s has no exact value at snapshot=%d: a change exceeded its restatement_budget,"
+                  + " and the rows that join it are being recomputed; read a later snapshot")
               .formatted(view.name(), snapshotId));
     }
     if (overflowCount != 0) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -103,6 +104,7 @@ final class ArrangementPool {
 
   private final Map<Integer, Entry> entriesById = new HashMap<>();
   private final Map<Identity, List<Entry>> entriesByIdentity = new HashMap<>();
+  private final Map<ViewPlan.Join, Integer> idsByJoin = new HashMap<>();
   private int nextId;
 
   ArrangementPool(int firstId) {
@@ -229,13 +231,13 @@ final class ArrangementPool {
                                     : inputs
                                         .getLast()
                                         .resolveColumn(index - RIGHT_OFFSET, leftCount)));
+    Scalar condition = removeTrueConditions(resolver.apply(join.condition()));
+    IntFunction<ViewPlan.Join> joinWithId =
+        id ->
+            new ViewPlan.Join(
+                join.type(), join.leftId(), join.rightId(), condition, id, join.budgets());
     return new ViewPlan.Flow(
-        new ViewPlan.Join(
-            join.type(),
-            join.leftId(),
-            join.rightId(),
-            removeTrueConditions(resolver.apply(join.condition())),
-            join.pairBudget()),
+        joinWithId.apply(idsByJoin.computeIfAbsent(joinWithId.apply(0), _ -> idsByJoin.size())),
         removeTrueConditions(resolver.apply(flow.filter())),
         flow.columns().stream().map(resolver).toList(),
         flow.addends().stream().map(resolver).toList());

@@ -5,6 +5,7 @@ import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Slot;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -15,8 +16,10 @@ import java.util.stream.IntStream;
 final class FlowPlanner {
   final ArrangementPool pool;
   final TermCompiler terms;
+  final long restatementBudget;
 
-  FlowPlanner(ArrangementPool pool, TermCompiler terms) {
+  FlowPlanner(ArrangementPool pool, TermCompiler terms, Map<String, String> viewOptions) {
+    restatementBudget = ViewStatement.resolveRestatementBudget(viewOptions);
     this.pool = pool;
     this.terms = terms;
   }

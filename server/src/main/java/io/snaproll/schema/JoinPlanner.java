@@ -97,7 +97,7 @@ final class JoinPlanner {
   private List<Branch> planBranches(List<Expression> filters, List<Expression> values) {
     graph.conditions.forEach(this::addJoinCondition);
     filters.forEach(join.type() == JoinType.INNER ? this::addJoinCondition : this::addFilter);
-    boolean needsBudget = needsBudget();
+    ViewPlan.Budgets budgets = chooseBudgets();
     List<Expression> readers =
         Stream.of(values, outputFilters, residualConditions).flatMap(List::stream).toList();
     Draft leftDraft = left.createDraft(readers);
@@ -129,7 +129,7 @@ final class JoinPlanner {
     return List.of(
         new Branch(
             new ViewPlan.Join(
-                join.type(), leftPlacement.id(), rightPlacement.id(), condition, needsBudget),
+                join.type(), leftPlacement.id(), rightPlacement.id(), condition, 0, budgets),
             outputFilters,
             values.stream().map(rewriter).toList()));
   }
@@ -155,22 +155,22 @@ final class JoinPlanner {
     (isPushed ? left.filters : outputFilters).add(filter);
   }
 
-  /**
-   * Returns whether pairs can change far more often than rows: if both sides repeat a key, or if
-   * one does and the other has an aggregate, which any commit can change.
-   */
-  private boolean needsBudget() {
+  private ViewPlan.Budgets chooseBudgets() {
     boolean isLeftUnique = left.isUnique();
     boolean isRightUnique = right.isUnique();
     if (isLeftUnique != isRightUnique) {
-      return hasGroups(isLeftUnique ? join.left() : join.right());
+      return new ViewPlan.Budgets(
+          planner.restatementBudget, 0, hasGroups(isLeftUnique ? join.left() : join.right()));
     }
     if (!isLeftUnique && left.keys.isEmpty()) {
       throw new SchemaException(
           "a cross join is not supported; a join or a correlated subquery needs an = between values"
               + " of its two sides");
     }
-    return !isLeftUnique;
+    return new ViewPlan.Budgets(
+        planner.restatementBudget,
+        isLeftUnique ? 0 : ViewPlan.Budgets.DEFAULT_MAX_PAIR_COUNT,
+        !isLeftUnique);
   }
 
   static boolean hasGroups(Relation relation) {

@@ -102,7 +102,9 @@ final class PlanFormatter {
                   join.leftId(),
                   join.rightId(),
                   formatCondition(" on ", join.condition(), null),
-                  join.pairBudget() == 0 ? "" : " with a budget");
+                  join.budgets().maxPairCount() > 0
+                      ? " (many to many)"
+                      : join.budgets().sumsGroups() ? " (many to an aggregate)" : "");
     };
   }
 

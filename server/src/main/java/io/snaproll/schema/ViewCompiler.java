@@ -40,6 +40,7 @@ final class ViewCompiler {
     ViewStatement.validateNames(names, outputs.outputNames, false);
     validateGroups();
     Map<String, String> options = statement.header().options();
+    var _ = ViewStatement.resolveRestatementBudget(options);
     shardDimensionIndex =
         Math.max(0, ViewStatement.resolveOption(options, ViewStatement.SHARD_OPTION, names));
     unitDimensionIndex = ViewStatement.resolveOption(options, ViewStatement.UNIT_OPTION, names);

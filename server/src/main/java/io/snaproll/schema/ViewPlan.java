@@ -114,18 +114,27 @@ public record ViewPlan(int version, List<Arrangement> arrangements, Output outpu
    * key with a NULL matches nothing. A row has the left columns, and then the right ones.
    *
    * @param condition the rest of ON, over such a row
-   * @param pairBudget unless it is 0, the pairs of rows that one bucket may try in one snapshot;
-   *     beyond them the join stops, and its views have a permanent error
+   * @param id differs from that of every other join of the schema change
    */
-  public record Join(JoinType type, int leftId, int rightId, Scalar condition, long pairBudget)
-      implements Source {
-    /** The work of a few seconds. */
-    private static final long DEFAULT_PAIR_BUDGET = 1 << 25;
+  public record Join(
+      JoinType type, int leftId, int rightId, Scalar condition, int id, Budgets budgets)
+      implements Source {}
 
-    /** {@code isManyToMany} says that both sides may have several rows of a key. */
-    public Join(JoinType type, int leftId, int rightId, Scalar condition, boolean isManyToMany) {
-      this(type, leftId, rightId, condition, isManyToMany ? DEFAULT_PAIR_BUDGET : 0);
-    }
+  /**
+   * Bounds the pairs of rows that a join tries in one bucket and snapshot.
+   *
+   * @param restatedPairCount positive; of those for a changed key that has few rows on its side and
+   *     many on the other. Later snapshots try the rest, and the views refuse reads until then.
+   * @param maxPairCount 0 unless both sides may have several rows of a key. Beyond it the join
+   *     stops, and its views have a permanent error.
+   * @param sumsGroups whether many rows may join a group, whose changes are therefore summed until
+   *     the end of a snapshot
+   */
+  public record Budgets(long restatedPairCount, long maxPairCount, boolean sumsGroups) {
+    /** About a second of one core. */
+    public static final long DEFAULT_RESTATED_PAIR_COUNT = 1 << 22;
+
+    static final long DEFAULT_MAX_PAIR_COUNT = 1 << 25;
   }
 
   /**

@@ -44,7 +44,7 @@ final class ViewPlanner {
   /** Returns the output that {@link ArrangementPool#createPlan} completes. */
   static ViewPlan.Output planView(
       ViewDeclaration view, List<Table> tables, ArrangementPool pool, TermCompiler terms) {
-    return new ViewPlanner(view, new FlowPlanner(pool, terms)).planOutput(tables);
+    return new ViewPlanner(view, new FlowPlanner(pool, terms, view.options())).planOutput(tables);
   }
 
   private ViewPlan.Output planOutput(List<Table> tables) {

@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /** Runs all stages of a schema in memory, and sums what they send to the shards. */
-final class DataflowRunner implements OperatorOutput {
+final class DataflowRunner implements OperatorOutput, RestatementSchedule {
   private static final int PARTITION_COUNT = 2;
 
   /** The values are those of {@link PlanModel}. */
@@ -35,6 +35,8 @@ final class DataflowRunner implements OperatorOutput {
   final List<String> calls = new ArrayList<>();
 
   int maxCallCountPerResume;
+  boolean isScanning;
+  long stepPairCount;
   private final Schema schema;
   private final Stage.Sizes sizes;
   private final int chunkBytes;
@@ -77,7 +79,7 @@ final class DataflowRunner implements OperatorOutput {
         stage.addChanges(chunk, destinationId);
         finishBatch(stage);
       }
-      stage.endSnapshot();
+      stage.endSnapshot(this);
       finishBatch(stage);
     }
   }
@@ -89,6 +91,43 @@ final class DataflowRunner implements OperatorOutput {
 
   long countErrors(int viewId, ViewError error) {
     return errorCounts.getOrDefault(List.of(viewId, error), 0L);
+  }
+
+  boolean isRestating(int viewId) throws IOException {
+    boolean isReported = false;
+    for (Stage stage : stages) {
+      isReported |= stage.listRestatingViewIds().contains(viewId);
+    }
+    assertThat(countErrors(viewId, ViewError.RESTATING) != 0).isEqualTo(isReported);
+    return isReported;
+  }
+
+  boolean hasRestatement() throws IOException {
+    for (View view : schema.views()) {
+      if (isRestating(view.id())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Applies snapshots without changes until no view is restating. */
+  void finishRestatements() throws IOException {
+    isScanning = false;
+    stepPairCount = Long.MAX_VALUE;
+    while (hasRestatement()) {
+      applySnapshot(List.of());
+    }
+  }
+
+  @Override
+  public boolean isScanning(View view) {
+    return isScanning;
+  }
+
+  @Override
+  public long readStepPairCount(View view) {
+    return stepPairCount;
   }
 
   long countReads() {

@@ -51,7 +51,11 @@ final class PlanGenerator {
   private final List<Relation> relations = new ArrayList<>();
   private final List<Input> inputs = new ArrayList<>();
 
-  PlanGenerator(Random random) {
+  private final long maxRestatedPairCount;
+  private int joinCount;
+
+  PlanGenerator(Random random, long maxRestatedPairCount) {
+    this.maxRestatedPairCount = maxRestatedPairCount;
     this.random = random;
     for (int id = 0; id < TABLE_COUNT; id++) {
       List<ColumnType> types = List.of(NUMBER, NUMBER, NUMBER, NUMBER, NUMBER, TEXT);
@@ -122,7 +126,11 @@ final class PlanGenerator {
             leftId,
             right.arrangement().id(),
             drawCondition(types, true),
-            random.nextBoolean() ? 0 : Long.MAX_VALUE);
+            joinCount++,
+            new ViewPlan.Budgets(
+                random.nextLong(1, maxRestatedPairCount + 1),
+                random.nextBoolean() ? 0 : Long.MAX_VALUE,
+                random.nextBoolean()));
     return new Relation(join, stage, types, all);
   }
 

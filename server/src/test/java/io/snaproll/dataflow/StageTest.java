@@ -51,13 +51,14 @@ class StageTest {
 
   /**
    * A snapshot's changes are shuffled and batches end anywhere, so weights are often negative for a
-   * while. The second runner differs in all that may differ between two replicas.
+   * while. The second runner differs in all that may differ between two replicas, and the third in
+   * all that an erasure may change. With odd seeds, the joins have budgets of a few pairs.
    */
   @ParameterizedTest
   @MethodSource("listSeeds")
   void equalsARecomputeAtEverySnapshot(int seed) throws IOException {
     Random random = new Random(seed * 1_000_003L);
-    ViewPlan[] plans = new PlanGenerator(random).drawPlans();
+    ViewPlan[] plans = new PlanGenerator(random, seed % 2 == 0 ? 1 << 20 : 6).drawPlans();
     Schema schema = compileSchema(plans);
     int pageBytes = random.nextInt(1, 30);
     int batchBytes = random.nextBoolean() ? 1 : random.nextInt(4_000);
@@ -72,32 +73,54 @@ class StageTest {
             chunkBytes,
             12,
             () -> random.nextInt(3) == 0);
+    DataflowRunner reordered =
+        new DataflowRunner(
+            schema, new Stage.Sizes(pageBytes, random.nextInt(500), 0), 50, 1024, () -> false);
     List<Map<Long, List<Object>>> tables = List.of(new TreeMap<>(), new TreeMap<>());
-    for (int snapshot = 0; snapshot < 12; snapshot++) {
+    for (int snapshot = 0; snapshot < 24; snapshot++) {
       List<RowChange> changes = drawChanges(random, tables, seed % 3 == 0);
+      boolean isScanning = seed % 2 == 1 && snapshot < seed % 7;
+      long stepPairCount = random.nextInt(7);
+      for (DataflowRunner each : List.of(runner, replica, reordered)) {
+        each.isScanning = isScanning;
+        each.stepPairCount = stepPairCount;
+      }
       runner.calls.clear();
       replica.calls.clear();
       runner.applySnapshot(changes);
       replica.applySnapshot(changes);
+      reordered.applySnapshot(changes.reversed());
       if (random.nextBoolean()) {
         replica.restartStages();
       }
 
       List<Collection<List<Object>>> rows = tables.stream().map(Map::values).toList();
       for (int viewId = 0; viewId < plans.length; viewId++) {
-        assertThat(runner.getResult(viewId))
-            .as("snapshot=%d view=%d", snapshot, viewId)
-            .isEqualTo(PlanModel.computeView(plans[viewId], rows));
+        assertThat(runner.isRestating(viewId) && seed % 2 == 0).isFalse();
+        if (!runner.isRestating(viewId)) {
+          assertThat(runner.getResult(viewId))
+              .as("snapshot=%d view=%d", snapshot, viewId)
+              .isEqualTo(PlanModel.computeView(plans[viewId], rows));
+        }
+        assertThat(reordered.getResult(viewId)).isEqualTo(runner.getResult(viewId));
       }
       assertThat(replica.calls).isEqualTo(runner.calls);
+      assertThat(listPages(reordered)).isEqualTo(listPages(replica)).isEqualTo(listPages(runner));
     }
 
+    runner.finishRestatements();
+    for (int viewId = 0; viewId < plans.length; viewId++) {
+      assertThat(runner.getResult(viewId))
+          .isEqualTo(
+              PlanModel.computeView(plans[viewId], tables.stream().map(Map::values).toList()));
+    }
     DataflowRunner rebuilt =
         new DataflowRunner(
             schema, new Stage.Sizes(pageBytes, 1 << 20, 0), 1 << 20, 99, () -> false);
     rebuilt.applySnapshot(listRows(tables, 1));
-    assertThat(listPages(runner)).isEqualTo(listPages(replica)).isEqualTo(listPages(rebuilt));
+    assertThat(listPages(runner)).isEqualTo(listPages(rebuilt));
     runner.applySnapshot(listRows(tables, -1));
+    runner.finishRestatements();
     assertThat(listPages(runner)).allMatch(Map::isEmpty);
   }
 
@@ -117,7 +140,7 @@ class StageTest {
 
   @Test
   void yieldsWithinAKeyOfManyRows() throws IOException {
-    ViewPlan.Join join = new ViewPlan.Join(ViewPlan.JoinType.LEFT, 1, 2, parseScalar("TRUE"), 0);
+    ViewPlan.Join join = createJoin(ViewPlan.JoinType.LEFT, 1 << 20, 0);
     ViewPlan plan = createPlan(join, "c3", createArrangement(1, 0), createArrangement(2, 1));
     int[] checkCount = {0};
     DataflowRunner runner =
@@ -133,7 +156,7 @@ class StageTest {
 
   @Test
   void failsOnlyTheViewsOfAJoinThatExceedsItsBudgetInOneSnapshot() throws IOException {
-    ViewPlan.Join join = new ViewPlan.Join(ViewPlan.JoinType.INNER, 1, 2, parseScalar("TRUE"), 100);
+    ViewPlan.Join join = createJoin(ViewPlan.JoinType.INNER, 1 << 20, 400);
     ViewPlan joined = createPlan(join, "c0", createArrangement(1, 0), createArrangement(2, 1));
     ViewPlan maximum = createPlan(new ViewPlan.Extreme(1, true), "c1", createArrangement(1, 0));
     DataflowRunner runner =
@@ -160,8 +183,7 @@ class StageTest {
   @Test
   void pairsAGroupWithItsRowsOnceInASnapshotOfManyBatches() throws IOException {
     long rowCount = 1_000;
-    ViewPlan.Join join =
-        new ViewPlan.Join(ViewPlan.JoinType.INNER, 1, 2, parseScalar("TRUE"), 5 * rowCount);
+    ViewPlan.Join join = createJoin(ViewPlan.JoinType.INNER, 1 << 20, 20 * rowCount);
     ViewPlan plan = createPlan(join, "c3", createArrangement(1, 0), createCountArrangement(2, 0));
     DataflowRunner runner =
         new DataflowRunner(
@@ -172,6 +194,95 @@ class StageTest {
 
     assertThat(runner.countErrors(0, ViewError.JOIN_BUDGET)).isZero();
     assertThat(runner.getResult(0).cells()).containsOnlyKeys(List.of(List.of(2 * rowCount)));
+  }
+
+  @Test
+  void restatesAKeyInStepsBeyondTheBudget() throws IOException {
+    ViewPlan joined =
+        createPlan(
+            createJoin(ViewPlan.JoinType.INNER, 2_000, 0),
+            "c3",
+            createArrangement(1, 0),
+            createArrangement(2, 1));
+    ViewPlan maximum = createPlan(new ViewPlan.Extreme(1, true), "c1", createArrangement(1, 0));
+    DataflowRunner runner =
+        new DataflowRunner(compileSchema(joined, maximum), USUAL_SIZES, 1 << 20, 1024, () -> false);
+    runner.applySnapshot(createRows(1, 7, 8, 1));
+    runner.applySnapshot(createRows(0, 0, 5_000, 1));
+    runner.stepPairCount = 500;
+
+    int snapshotCount = 0;
+    List<RowChange> changes = new ArrayList<>(createRows(1, 7, 8, -1));
+    changes.addAll(createRows(1, 8, 9, 1));
+    do {
+      // The first of these rows precedes the cursor, and the second follows it.
+      changes.addAll(createRows(0, snapshotCount, snapshotCount + 1, -1));
+      changes.addAll(createRows(0, 5_000 + snapshotCount, 5_001 + snapshotCount, 1));
+      runner.restartStages();
+      runner.calls.clear();
+      runner.applySnapshot(changes);
+      changes.clear();
+      assertThat(runner.calls).hasSizeLessThan(snapshotCount == 0 ? 2_020 : 520);
+      assertThat(runner.isRestating(1)).isFalse();
+      assertThat(runner.getResult(1).cells())
+          .containsOnlyKeys(List.of(List.of(5_000L + snapshotCount)));
+      snapshotCount++;
+    } while (runner.isRestating(0));
+
+    assertThat(snapshotCount).isEqualTo(18);
+    assertThat(runner.getResult(0).cells()).containsOnlyKeys(List.of(List.of(8L)));
+    assertThat(runner.getResult(0).cells().get(List.of(8L)).getFirst()).isEqualTo(5_000);
+  }
+
+  @Test
+  void pairsEachRowOfABackfillWithAnAggregateAboutThreeTimes() throws IOException {
+    DataflowRunner runner = createAggregateRunner(1 << 20);
+    runner.isScanning = true;
+    for (long id = 0; id < 10_000; id += 200) {
+      runner.applySnapshot(createRows(0, id, id + 200, 1));
+    }
+
+    runner.finishRestatements();
+
+    assertThat(runner.getResult(0).cells()).containsOnlyKeys(List.of(List.of(10_000L)));
+    // The scans make two calls for a row. Pairing the aggregate in each step would make 50.
+    assertThat(runner.calls.size() - 20_000).isBetween(10_000, 35_000);
+  }
+
+  @Test
+  void finishesAKeyThatEachSnapshotChangesIfItFitsTheBudget() throws IOException {
+    DataflowRunner runner = createAggregateRunner(5_000);
+    runner.isScanning = true;
+    runner.applySnapshot(createRows(0, 0, 1_000, 1));
+    runner.applySnapshot(createRows(0, 1_000, 2_000, 1));
+    runner.isScanning = false;
+    runner.stepPairCount = 500;
+
+    long rowCount = 2_000;
+    for (; runner.isRestating(0) && rowCount < 2_100; rowCount++) {
+      runner.applySnapshot(createRows(0, rowCount, rowCount + 1, 1));
+    }
+
+    assertThat(rowCount).isEqualTo(2_009);
+    assertThat(runner.getResult(0).cells()).containsOnlyKeys(List.of(List.of(rowCount)));
+  }
+
+  /** Its view joins each row to the count of all rows. */
+  private static DataflowRunner createAggregateRunner(long restatedPairCount) {
+    ViewPlan.Join join = createJoin(ViewPlan.JoinType.INNER, restatedPairCount, 0);
+    ViewPlan plan = createPlan(join, "c3", createArrangement(1, 0), createCountArrangement(2, 0));
+    return new DataflowRunner(compileSchema(plan), USUAL_SIZES, 1 << 20, 1024, () -> false);
+  }
+
+  private static ViewPlan.Join createJoin(
+      ViewPlan.JoinType type, long restatedPairCount, long maxPairCount) {
+    return new ViewPlan.Join(
+        type,
+        1,
+        2,
+        parseScalar("TRUE"),
+        0,
+        new ViewPlan.Budgets(restatedPairCount, maxPairCount, true));
   }
 
   /** Uses the plans as a node reads them from the log. */

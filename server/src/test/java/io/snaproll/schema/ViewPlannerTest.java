@@ -150,7 +150,7 @@ class ViewPlannerTest {
                 key: order_id, cents
                 columns: seller_id
             Groups 4, stage 2
-              inner join of 1 and 2 with a budget where (#1 > #3)
+              inner join of 1 and 2 (many to many) where (#1 > #3)
                 key: #2, #3
             Cells
               inner join of 3 and 4
@@ -293,11 +293,11 @@ class ViewPlannerTest {
           true  | orders o WHERE email NOT IN (SELECT parent_id FROM orders)
           true  | orders o, (SELECT AVG(cents) mean FROM orders) t WHERE o.cents > t.mean
           """)
-  void givesABudgetToAJoinThatCanMultiplyChanges(boolean hasBudget, String from) {
+  void marksAJoinThatCanMultiplyChanges(boolean isMarked, String from) {
     String plan =
         formatPlan("SELECT o.seller_id, COUNT(*) AS n FROM %s GROUP BY 1".formatted(from));
 
-    assertThat(plan.contains("with a budget")).isEqualTo(hasBudget);
+    assertThat(plan.contains("(many to")).isEqualTo(isMarked);
   }
 
   @ParameterizedTest

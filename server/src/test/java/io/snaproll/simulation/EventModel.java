@@ -127,12 +127,14 @@ final class EventModel {
   }
 
   /** Like {@link #DEFINITION}, with views of any kind. */
-  static SchemaDefinition drawDefinition(Scheduler scheduler) {
+  static SchemaDefinition drawDefinition(Scheduler scheduler, int restatementBudget) {
     String tables = formatTableDdl("orders") + formatTableDdl("refunds");
     return SchemaDefinition.capture(
-        tables.replaceAll("CREATE MATERIALIZED[^;]*;", "")
-            + ViewModel.draw(scheduler, "orders_daily", 0, 0, false).formatDdl()
-            + ViewModel.draw(scheduler, "refunds_daily", 1, 0, true).formatDdl());
+        ViewModel.setBudget(
+            tables.replaceAll("CREATE MATERIALIZED[^;]*;", "")
+                + ViewModel.draw(scheduler, "orders_daily", 0, 0, false).formatDdl()
+                + ViewModel.draw(scheduler, "refunds_daily", 1, 0, true).formatDdl(),
+            restatementBudget));
   }
 
   /** Returns {@link ViewModel#recompute} after {@code events}, which are in event order. */

@@ -58,11 +58,13 @@ final class ReadClients {
   private final Scheduler scheduler;
   private final long[] sessionTokens = new long[SESSION_COUNT];
 
+  private final RestatementCheck restatements;
   private boolean drawsDayRanges;
 
   ReadClients(Simulation simulation) {
     this.simulation = simulation;
     scheduler = simulation.scheduler;
+    restatements = new RestatementCheck(simulation);
   }
 
   void enableDayRanges() {
@@ -220,6 +222,7 @@ final class ReadClients {
       if (readyId > 0) {
         scheduler.count(Coverage.ANSWER_FROM_BACKFILLED_VIEW);
       }
+      restatements.recordAnswer(view, snapshotId);
       String expected = recompute(question, snapshotId);
       ViewModel model = ViewModel.of(view);
       if (model.input() != ViewInput.TABLE && !expected.equals("[]")) {
@@ -298,6 +301,7 @@ final class ReadClients {
                     findModel(question, snapshotId).input() == ViewInput.OVERFLOWING
                         && recompute(question, snapshotId).equals(ViewModel.OVERFLOW));
           }
+          case VIEW_RESTATING -> restatements.recordRefusal(refusal.detail());
           case SNAPSHOT_EXPIRED -> {
             if (request.snapshotId() != null) {
               simulation.holds.checkExpired(request.snapshotId(), sendMicros);

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
@@ -167,7 +168,7 @@ final class RecoveryCheck {
     }
     Runnable sendProbes =
         () -> {
-          for (Probe probe : unanswered) {
+          for (Probe probe : List.copyOf(unanswered)) {
             simulation.reads.send(
                 probe.machine(),
                 probe.request(),
@@ -176,11 +177,28 @@ final class RecoveryCheck {
                       || refusal.code() == ErrorCode.SNAPSHOT_EXPIRED
                       || isOutdated(probe.request())) {
                     unanswered.remove(probe);
+                  } else if (refusal.code() == ErrorCode.VIEW_RESTATING
+                      && probe.request().snapshotId() != null
+                      && unanswered.remove(probe)) {
+                    removeView(probe.request(), RestatementCheck.parseViewName(refusal.detail()))
+                        .ifPresent(rest -> unanswered.add(new Probe(probe.machine(), rest)));
                   }
                 });
           }
         };
     waitUntil(unanswered::isEmpty, sendProbes, timeoutMicros, unanswered);
+  }
+
+  /** A view is never readable at a snapshot within its restatement, but the others must be. */
+  private static Optional<ReadClients.Request> removeView(
+      ReadClients.Request request, String viewName) {
+    List<Question> rest =
+        request.questions().stream()
+            .filter(question -> !question.viewName().equals(viewName))
+            .toList();
+    return rest.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new ReadClients.Request(rest, 0, request.snapshotId(), null, null));
   }
 
   private ReadClients.Request createRequest(long minSnapshotId, Long snapshotId) {

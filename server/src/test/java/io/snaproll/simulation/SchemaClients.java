@@ -26,15 +26,21 @@ final class SchemaClients {
   private final Simulation simulation;
   private final Scheduler scheduler;
   private boolean drawsJoins;
+  private int restatementBudget;
 
   SchemaClients(Simulation simulation) {
     this.simulation = simulation;
     scheduler = simulation.scheduler;
   }
 
-  /** Lets each later view be of any kind. */
-  void enableJoins() {
+  /** Lets each later view be of any kind. A {@code budget} of 0 stands for the default. */
+  void enableJoins(int budget) {
     drawsJoins = true;
+    restatementBudget = budget;
+  }
+
+  boolean hasSmallBudget() {
+    return restatementBudget > 0;
   }
 
   /** Returns a view's name, which may belong to no view at the moment. */
@@ -160,7 +166,7 @@ final class SchemaClients {
         drawsJoins
             ? ViewModel.draw(scheduler, name, table.id(), bonusFactor, true)
             : new ViewModel(name, table.id(), bonusFactor);
-    String ddl = view.formatDdl();
+    String ddl = ViewModel.setBudget(view.formatDdl(), restatementBudget);
     // No question groups by email, so the answers stay the same.
     return hasEmail && scheduler.drawChance(0.5) && view.allowsDimension()
         ? ddl.replace("day, COUNT", "day, t0.email, COUNT").replace("BY 1, 2", "BY 1, 2, 3")

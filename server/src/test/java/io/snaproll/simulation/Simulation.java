@@ -88,15 +88,16 @@ final class Simulation implements AutoCloseable {
     Scheduler scheduler = new Scheduler(seed, printsTrace);
     boolean startsWithJoins = scheduler.drawChance(0.67);
     boolean hasErasures = scheduler.drawChance(0.25);
+    int budget = scheduler.drawElement(List.of(0, 4, 16));
     Scenario scenario =
         Scenario.draw(
             scheduler,
-            startsWithJoins ? EventModel.drawDefinition(scheduler) : EventModel.DEFINITION);
+            startsWithJoins ? EventModel.drawDefinition(scheduler, budget) : EventModel.DEFINITION);
     try (Simulation simulation =
         new Simulation(scheduler, hasErasures ? scenario.scaleForErasures() : scenario)) {
-      simulation.schemas.enableJoins();
+      simulation.schemas.enableJoins(budget);
       simulation.reads.enableDayRanges();
-      simulation.thresholds = drawThresholds(scheduler);
+      simulation.thresholds = drawThresholds(scheduler, budget > 0);
       if (!startsWithJoins) {
         simulation.repeatDuringFaults(
             SCHEMA_CHANGE_INTERVAL_MICROS, simulation.schemas::sendChange);
@@ -109,12 +110,14 @@ final class Simulation implements AutoCloseable {
   }
 
   /** Each threshold is so small in half of the runs that a few rows reach it. */
-  private static SizeThresholds drawThresholds(Scheduler scheduler) {
+  private static SizeThresholds drawThresholds(Scheduler scheduler, boolean needsLargeKeys) {
     SizeThresholds usual = SizeThresholds.DEFAULT;
     return new SizeThresholds(
         drawSize(scheduler, 16, 400, usual.chunkBytes()),
         drawSize(scheduler, 1, 400, usual.batchBytes()),
-        (int) drawSize(scheduler, 1, 40, usual.pageBytes()),
+        needsLargeKeys
+            ? scheduler.random().nextInt(1, 20)
+            : (int) drawSize(scheduler, 1, 40, usual.pageBytes()),
         drawSize(scheduler, 1, 2_000, usual.yieldBytes()),
         drawSize(scheduler, 200, 4_000, usual.replicaBytes()),
         drawSize(scheduler, 200, 4_000, usual.subscriptionBytes()));

@@ -144,6 +144,13 @@ FROM %s GROUP BY 1, 2%s;
                 hasHaving ? " HAVING COUNT(*) <> 2" : ""));
   }
 
+  /** Gives the views of {@code ddl} a restatement budget, unless that is 0. */
+  static String setBudget(String ddl, int pairCount) {
+    return pairCount == 0
+        ? ddl
+        : ddl.replace("(shard_column", "(restatement_budget = '" + pairCount + "', shard_column");
+  }
+
   /** Returns whether a further dimension from {@code t0} would change no answer. */
   boolean allowsDimension() {
     return input != ViewInput.UNION_ALL && !hasHaving && aggregate.compareTo(Aggregate.AVG) <= 0;

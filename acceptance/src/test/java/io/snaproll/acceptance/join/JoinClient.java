@@ -64,6 +64,18 @@ final class JoinClient {
         "POST", "/v1/schema", JsonMapper.shared().writeValueAsString(body));
   }
 
+  static String fetchViewState(ApiClient client, String viewName) {
+    return client
+        .getPath("/v1/schema")
+        .getField("views")
+        .valueStream()
+        .filter(view -> view.path("name").asString().equals(viewName))
+        .findAny()
+        .orElseThrow()
+        .path("state")
+        .asString();
+  }
+
   /** While it is true, a read at a given snapshot may be refused for an overflow. */
   void setAllowsOverflows(boolean allowsOverflows) {
     this.allowsOverflows = allowsOverflows;

@@ -3,6 +3,7 @@ package io.snaproll.acceptance.join;
 import static io.snaproll.acceptance.Fixtures.assertRows;
 import static io.snaproll.acceptance.Fixtures.createSellerToken;
 import static io.snaproll.acceptance.Fixtures.formatJson;
+import static io.snaproll.acceptance.harness.Waiting.waitUntil;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -84,6 +85,9 @@ class ViewErrorTest {
     long earlierId = commitRows("visits", 3, id -> formatVisit(id, 1, 1));
     long failedId = commitRows("visits", REPEATED_ROW_COUNT, id -> formatVisit(id, 2, 2));
     assertPairsHaveFailed(failedId, REPEATED_ROW_COUNT);
+    waitUntil(
+        "the schema lists the failure",
+        () -> JoinClient.fetchViewState(cluster.getClient(2), "pairs").equals("failed"));
 
     cluster.killAllNodes();
     Directories.deleteDirectory(cluster.getNode(1).getDataDirectory());

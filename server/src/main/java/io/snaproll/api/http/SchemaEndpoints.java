@@ -10,6 +10,7 @@ import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
+import io.snaproll.lake.OperatorReport;
 import io.snaproll.lake.Outcome;
 import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.lake.SchemaHistory;
@@ -61,7 +62,7 @@ final class SchemaEndpoints {
   record MeasureBody(String name, String type, boolean nullable, String rule) {}
 
   /**
-   * {@code state} is ready, backfilling or failed. A failed view has no columns.
+   * {@code state} is ready, backfilling, restating or failed. A dropped view has no columns.
    *
    * @param replacement the view that is being built to take this one's name, or the last that
    *     failed
@@ -76,7 +77,21 @@ final class SchemaEndpoints {
       @Nullable String failure,
       List<ColumnBody> dimensions,
       List<MeasureBody> measures,
-      @Nullable ViewBody replacement) {}
+      @Nullable ViewBody replacement) {
+    ViewBody withState(String newState, @Nullable String newFailure) {
+      return new ViewBody(
+          name,
+          schemaVersion,
+          newState,
+          backfillPercent,
+          backfillRemainingMs,
+          firstSnapshotId,
+          newFailure,
+          dimensions,
+          measures,
+          replacement);
+    }
+  }
 
   record ChangeBody(int version, long snapshotId, String ddl) {}
 
@@ -247,6 +262,7 @@ final class SchemaEndpoints {
     new TreeMap<>(backfills)
         .values()
         .forEach(last -> lastBackfillsByName.put(last.viewName(), last));
+    Set<Integer> restatingIds = versions.history().listRestatingViewIds();
     Map<String, ViewBody> viewsByName = new TreeMap<>();
     for (Backfill last : lastBackfillsByName.values()) {
       if (last.failure() != null) {
@@ -268,7 +284,13 @@ final class SchemaEndpoints {
           && replacement.schemaVersion() < view.getRenameVersion()) {
         replacement = null;
       }
-      viewsByName.put(view.name(), describeView(view.name(), backfill, view, isReady, replacement));
+      ViewBody body = describeView(view.name(), backfill, view, isReady, replacement);
+      if (versions.history().hasFailedJoin(view.id())) {
+        body = body.withState("failed", OperatorReport.JOIN_FAILURE);
+      } else if (isReady && restatingIds.contains(view.id())) {
+        body = body.withState("restating", null);
+      }
+      viewsByName.put(view.name(), body);
     }
     return List.copyOf(viewsByName.values());
   }

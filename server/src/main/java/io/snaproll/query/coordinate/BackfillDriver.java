@@ -10,6 +10,9 @@ import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
+import io.snaproll.lake.OperatorReport;
+import io.snaproll.lake.SchemaCatalog;
+import io.snaproll.lake.SchemaHistory;
 import io.snaproll.rollup.replica.DiskReserve;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.Trigger;
@@ -20,14 +23,17 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
  * On the leader, proposes the steps of the active {@link Backfill}s, those of different schema
- * changes in turn. Few steps are invisible at a time, and a {@link BackfillPacer} keeps them short,
- * so the other views stay fresh. The progress is in the log, so any leader continues it. State
- * belongs to its executor.
+ * changes in turn, and of the restatements that the operator buckets report. Few steps are
+ * invisible at a time, and a {@link BackfillPacer} keeps them short, so the other views stay fresh.
+ * The progress is in the log, so any leader continues it. State belongs to its executor.
  */
 public final class BackfillDriver {
   private static final long TICK_MILLIS = 10;
@@ -47,7 +53,12 @@ public final class BackfillDriver {
   /** After the last step, the buckets repeat their reports at each snapshot. */
   private static final long REPORT_INTERVAL_MILLIS = 500;
 
-  /** What this node knows of the backfill of one schema change. */
+  private static final long MIN_RESTATED_PAIR_COUNT = 1 << 16;
+
+  /** A step's latency says nothing about the next join, which may have more to do. */
+  private static final long MAX_RESTATED_PAIR_COUNT = 1 << 20;
+
+  /** What this node knows of the backfill of one schema change, or of all restatements. */
   private static final class Build {
     final BackfillPacer pacer;
     final long startMillis;
@@ -60,7 +71,7 @@ public final class BackfillDriver {
   }
 
   private record CommittedStep(
-      Build build, Command.TakeBackfillStep command, long snapshotId, long commitMillis) {}
+      Build build, long startPosition, long endPosition, long snapshotId, long commitMillis) {}
 
   private final Environment environment;
   private final Lake lake;
@@ -74,6 +85,7 @@ public final class BackfillDriver {
   private final Map<Integer, Build> buildsBySchemaVersion = new HashMap<>();
   private final Deque<CommittedStep> invisibleSteps = new ArrayDeque<>();
   private final Deque<Long> recentStepSnapshotIds = new ArrayDeque<>();
+  private Build restatements = createRestatementBuild();
   private long lastProposalMillis;
   private boolean proposing;
   private boolean ticking;
@@ -103,7 +115,7 @@ public final class BackfillDriver {
   }
 
   private void handleLogEntry() {
-    if (!listActiveBackfills().isEmpty()) {
+    if (!listActiveBackfills().isEmpty() || hasRestatement()) {
       trigger.fire();
     }
   }
@@ -116,8 +128,9 @@ public final class BackfillDriver {
 
   private void tick() {
     List<Backfill> backfills = listActiveBackfills();
-    ticking = !backfills.isEmpty();
+    ticking = !backfills.isEmpty() || hasRestatement();
     if (!ticking) {
+      restatements = createRestatementBuild();
       buildsBySchemaVersion.clear();
       invisibleSteps.clear();
       recentStepSnapshotIds.clear();
@@ -141,9 +154,7 @@ public final class BackfillDriver {
       step.build()
           .pacer
           .recordStep(
-              step.command().startPosition(),
-              step.command().endPosition(),
-              getNowMillis() - step.commitMillis());
+              step.startPosition(), step.endPosition(), getNowMillis() - step.commitMillis());
     }
   }
 
@@ -154,7 +165,14 @@ public final class BackfillDriver {
         unfinished.isEmpty()
             ? null
             : DiskReserve.findShortage(log.getState().getMembership(), peers);
-    if (shortage != null) {
+    SchemaHistory history = lake.catalog().getVersions().history();
+    Optional<Backfill> failed =
+        backfills.stream().filter(backfill -> history.hasFailedJoin(backfill.viewId())).findFirst();
+    if (failed.isPresent()) {
+      propose(
+          new Command.ReportBackfill(failed.get().viewId(), 0, OperatorReport.JOIN_FAILURE),
+          () -> {});
+    } else if (shortage != null) {
       // A view that does not fit fails, so that events can be accepted again.
       propose(new Command.ReportBackfill(unfinished.getLast().viewId(), 0, shortage), () -> {});
     } else if (!tryProposeStep(unfinished)
@@ -168,9 +186,21 @@ public final class BackfillDriver {
     if (invisibleSteps.size() >= MAX_INVISIBLE_STEP_COUNT || mustAwaitReplicas()) {
       return false;
     }
-    unfinished.sort(Comparator.comparingLong(backfill -> getBuild(backfill).lastStepSnapshotId));
-    for (Backfill backfill : unfinished) {
+    // The publication waits for the rows that the scan has left to restatements.
+    Set<Integer> restatingIds = lake.catalog().getVersions().history().listRestatingViewIds();
+    Set<Integer> waitingVersions =
+        unfinished.stream()
+            .filter(backfill -> !backfill.isScanning() && restatingIds.contains(backfill.viewId()))
+            .map(Backfill::schemaVersion)
+            .collect(Collectors.toSet());
+    List<Backfill> due = new ArrayList<>(unfinished);
+    due.removeIf(backfill -> waitingVersions.contains(backfill.schemaVersion()));
+    due.sort(Comparator.comparingLong(backfill -> getBuild(backfill).lastStepSnapshotId));
+    for (Backfill backfill : due) {
       Build build = getBuild(backfill);
+      if (build.lastStepSnapshotId > restatements.lastStepSnapshotId && hasRestatement()) {
+        break;
+      }
       long endPosition = build.pacer.chooseEndPosition(backfill.getPosition());
       if (endPosition < Backfill.END_POSITION
           || getNowMillis() - build.startMillis >= LAST_STEP_DELAY_MILLIS) {
@@ -181,7 +211,32 @@ public final class BackfillDriver {
         return true;
       }
     }
+    if (!hasRestatement()) {
+      return false;
+    }
+    long pairCount = Math.min(MAX_RESTATED_PAIR_COUNT, restatements.pacer.chooseEndPosition(0));
+    propose(
+        new Command.TakeRestatementStep(pairCount),
+        () -> addStep(restatements, 0, pairCount, log.getState().getLatest().id()));
+    return true;
+  }
+
+  /** Returns whether a step would advance the restatement of some view. */
+  private boolean hasRestatement() {
+    SchemaCatalog.Versions versions = lake.catalog().getVersions();
+    for (int viewId : versions.history().listRestatingViewIds()) {
+      Backfill backfill = versions.history().backfills().get(viewId);
+      if ((backfill == null || !backfill.isScanning())
+          && versions.getLatest().findView(viewId).isPresent()) {
+        return true;
+      }
+    }
     return false;
+  }
+
+  /** The pacer's positions stand for pairs. */
+  private static Build createRestatementBuild() {
+    return new Build((int) (Backfill.PHASE_LENGTH / MIN_RESTATED_PAIR_COUNT), 0);
   }
 
   /** The log shows whether the step was taken, whatever the proposal's outcome. */
@@ -189,13 +244,17 @@ public final class BackfillDriver {
     Backfill backfill = lake.catalog().getVersions().history().backfills().get(viewId);
     Backfill.Progress progress = backfill == null ? null : backfill.progress();
     if (progress != null && progress.position() == command.endPosition()) {
-      build.lastStepSnapshotId = progress.lastSnapshotId();
-      invisibleSteps.add(
-          new CommittedStep(build, command, progress.lastSnapshotId(), getNowMillis()));
-      recentStepSnapshotIds.add(progress.lastSnapshotId());
-      if (recentStepSnapshotIds.size() > MAX_REPLICA_LAG_STEP_COUNT) {
-        recentStepSnapshotIds.removeFirst();
-      }
+      addStep(build, command.startPosition(), command.endPosition(), progress.lastSnapshotId());
+    }
+  }
+
+  private void addStep(Build build, long startPosition, long endPosition, long snapshotId) {
+    build.lastStepSnapshotId = snapshotId;
+    invisibleSteps.add(
+        new CommittedStep(build, startPosition, endPosition, snapshotId, getNowMillis()));
+    recentStepSnapshotIds.add(snapshotId);
+    if (recentStepSnapshotIds.size() > MAX_REPLICA_LAG_STEP_COUNT) {
+      recentStepSnapshotIds.removeFirst();
     }
   }
 

@@ -113,6 +113,7 @@ final class ScanCache {
           && code != ErrorCode.SNAPSHOT_EXPIRED
           && code != ErrorCode.VIEW_OVERFLOW
           && code != ErrorCode.VIEW_FAILED
+          && code != ErrorCode.VIEW_RESTATING
           && (code != ErrorCode.UNAVAILABLE || entry.minSnapshot() <= options.minSnapshot());
     }
     // A caller formats a shared answer on its event loop.

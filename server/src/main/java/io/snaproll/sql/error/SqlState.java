@@ -42,7 +42,8 @@ public enum SqlState {
   INTERNAL_ERROR("XX000", ErrorCode.INTERNAL),
   /** These two follow the states whose codes they share, which an error of the engine gets. */
   VIEW_OVERFLOW("22003", ErrorCode.VIEW_OVERFLOW),
-  VIEW_FAILED("54000", ErrorCode.VIEW_FAILED);
+  VIEW_FAILED("54000", ErrorCode.VIEW_FAILED),
+  VIEW_RESTATING("55006", ErrorCode.VIEW_RESTATING);
 
   private final String code;
   private final ErrorCode errorCode;
@@ -66,6 +67,7 @@ public enum SqlState {
       case TOO_LARGE, UNPROCESSABLE -> PROGRAM_LIMIT_EXCEEDED;
       case VIEW_OVERFLOW -> VIEW_OVERFLOW;
       case VIEW_FAILED -> VIEW_FAILED;
+      case VIEW_RESTATING -> VIEW_RESTATING;
       case OVERLOADED -> INSUFFICIENT_RESOURCES;
       case CONFLICT, UNAVAILABLE -> UNAVAILABLE;
       case INTERNAL -> INTERNAL_ERROR;
