@@ -78,24 +78,33 @@ Sentinels of two writers have no order.
 
 ## A clone that is taken during a pause
 
-It has the node's last sentinel, so it passes until an announcement arrives. This is open, with two expected failures in `BoundStoreTest`. In one run on MinIO, a leader resumed on a clone that was 5 s old.
-It appended one entry to the clone. It then proposed a file that only the clone had to its successor, and acknowledged two events 0.15 s after it had resumed. Its own sentinel was in the clone by then, so it refused both stores.
-No acknowledgement of an entry in the clone was observed, but nothing prevents one.
+It has the node's last sentinel, so it passed until an announcement arrived. In one run on MinIO, a leader resumed on a clone that was 5 s old.
+It appended one entry to the clone. It then proposed a file that only the clone had to its successor, and acknowledged two events 0.15 s after it had resumed.
 
 | option | verdict |
 | --- | --- |
 | A proposal names its check's sentinel, and the leader reads the files unless that one is recent | It does not cover a former leader's own appends. |
 | After a gap in its renewals, a node waits for the next announcement | Each pause would last up to a second longer, and all nodes could wait for each other. |
-| **After a gap, a node repeats the challenges** | The design to build. |
+| After a gap, the peers write an object, which the node must find | The node's own sentinel is then still one that the clone has, so a switch just after the challenge passes. |
+| **After a gap, the node writes a sentinel, which the peers must find** | Chosen: one write, and one read and one check for each peer. The challenge then is the node's sentinel. |
 
-A check that starts over 2 s after the last confirmed renewal would also wait for a new challenge: the node asks its admitted peers to write one, past their own waiting checks, and must find one in its store.
-That costs one write and one read after a pause, and nothing on a single node. If no peer answers, the node must choose between a timeout, which leaves the issue for a node that is also partitioned, and waiting,
-which stops the last survivor. It changes the timing of every pause and store outage, so it needs the fault tests, and `BoundStore` in the simulation.
+These details each closed a hole of my first draft:
+
+- The challenge has a random name. A renewal repeats its number until it is confirmed, so the original and the clone could both have it.
+- One peer without a gap suffices. Peers with a gap may be on the same clone, so all of them must find it.
+- Reading a log entry waits too. An append that was in flight reaches the clone, and the node's follower would apply it while the append itself still waits.
+- A node that the peers have refused stays refused when they fall silent. Otherwise two nodes on two stores would both continue.
+- Silence ends the gap after ten requests, not after a time, which a second pause would use up. Waiting forever would stop the last survivor, which cannot tell a clone from the original by any means.
+
+The announcements stay: they stop a node that passed by silence, once it hears the leader again.
+
+**Throttling.** I feared that challenges would feed an overload, since a throttled store delays the renewals. They therefore share the spaced checks. Three nodes on a store that accepts 30 requests a second sent 2.7 requests for each accepted one, in two runs with the challenges and two without.
+`ThrottledClusterTest` sees 1.3, because its nodes renew no sentinels, so that a check is one request.
 
 ## What remains
 
 - On S3 the writes in flight at the switch reach the copy. They are not acknowledged.
 - An endpoint that sends concurrent requests to different stores can pass a check on one and write to the other. No S3 request
   is conditional on another object.
-- A clone that keeps the fingerprint and has the newest sentinel is not recognized.
+- A clone that keeps the fingerprint is not recognized if it is under 4 s old, or if it was taken during a gap and no peer answers.
 - The replica label was tested by adding the header at a proxy, not with real bucket replication.

@@ -111,6 +111,13 @@ public final class Cluster {
   /** {@code store} underlies the store of this node's lake. */
   public void shareSentinels(BoundStore store) {
     new SentinelRelay(transport, relayLinks).start(store, peers, self, this::state);
+    store.setPeerStores(
+        new SentinelChallenges(
+            environment,
+            transport,
+            () -> state().getMembership().members().stream().filter(transport::isAdmitted).toList(),
+            transport::isOnOtherStore,
+            store::findPeerSentinel));
   }
 
   /** Hands over the leadership, and asks the other nodes to stop reading from this one. */

@@ -133,6 +133,17 @@ final class SameStoreTransport implements Transport {
     return peer != null && peer.reply != Reply.MISSING;
   }
 
+  boolean isAdmitted(Member member) {
+    Peer peer = peersByIncarnation.getIfPresent(member.incarnation());
+    return peer != null && peer.isAdmitted();
+  }
+
+  /** Returns whether the store of {@code member} lacks the challenge of this process. */
+  boolean isOnOtherStore(Member member) {
+    Peer peer = peersByIncarnation.getIfPresent(member.incarnation());
+    return peer != null && peer.reply == Reply.MISSING;
+  }
+
   private Peer getPeer(Member member) {
     return peersByIncarnation.getUnchecked(member.incarnation());
   }

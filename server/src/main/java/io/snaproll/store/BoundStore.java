@@ -10,11 +10,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * differs in a copy that is made object by object, however current that is. A clone of the volume
  * keeps the fingerprint, but lacks the newest of the {@link Sentinels}, which this process replaces
  * every second.
+ *
+ * <p>After a gap in those renewals, a clone of any age may have the newest. No write of the source
+ * of truth and no log entry that was read then counts until {@link RenewalGaps} has ended it.
  *
  * <p>A write, a listing, a missing object or a read of the last marker counts only if a check that
  * began after its request was routed finds both. The commit log reads the last marker after each
@@ -58,6 +63,9 @@ public final class BoundStore implements ObjectStore {
     HIGH
   }
 
+  /** Whether this process's store has a peer's sentinel, and whether it may itself be a clone. */
+  public record Lookup(boolean found, boolean hasGap) {}
+
   private final ObjectStore store;
   private final String fingerprintKey;
   private final String fingerprint;
@@ -65,6 +73,7 @@ public final class BoundStore implements ObjectStore {
   private final DownloadLimiter downloadLimiter = new DownloadLimiter(System::nanoTime);
   private final SharedRequest<Boolean> sharedCheck = new SharedRequest<>(this::sendCheck);
   private final Sentinels sentinels;
+  private final RenewalGaps gaps;
   private volatile Consumer<String> sentinelListener = _ -> {};
   private volatile boolean lastCheckFoundCopy;
   private volatile boolean conditionalWritesInDoubt;
@@ -73,11 +82,13 @@ public final class BoundStore implements ObjectStore {
    * Binds to the present target of {@code store} without writing to it. The object {@code
    * fingerprintKey} must never change.
    */
-  BoundStore(ObjectStore store, String fingerprintKey, Latency latency) throws IOException {
+  BoundStore(ObjectStore store, String fingerprintKey, Latency latency, LongSupplier clockMillis)
+      throws IOException {
     this.store = store;
     this.fingerprintKey = fingerprintKey;
     this.latency = latency;
-    sentinels = new Sentinels(store);
+    sentinels = new Sentinels(store, clockMillis);
+    gaps = new RenewalGaps(store, sentinels, () -> RequestThreads.awaitResult(startCheck(0)));
     fingerprint = store.readFingerprint(fingerprintKey);
   }
 
@@ -100,8 +111,27 @@ public final class BoundStore implements ObjectStore {
     return latency == Latency.HIGH && sentinels.recordAnnouncement(key);
   }
 
+  public void setPeerStores(PeerStores stores) {
+    gaps.setPeerStores(stores);
+  }
+
+  /** Answers a peer's challenge. Fails on a store that this process itself knows to be a copy. */
+  public CompletableFuture<Lookup> findPeerSentinel(String key) {
+    return RequestThreads.startRequest(
+        () -> {
+          boolean hadGap = sentinels.hasGap();
+          boolean found =
+              key.startsWith(PREFIX) && StoreKeys.isOwned(key) && store.get(key) != null;
+          if (!RequestThreads.awaitResult(startCheck(0))) {
+            throw createCopyException();
+          }
+          return new Lookup(found, hadGap || sentinels.hasGap());
+        });
+  }
+
   /** Makes every clone that exists so far distinguishable from the store. */
   void renewSentinel() throws IOException {
+    awaitCheck(gaps.closeGap());
     String key = sentinels.writeNext(this);
     if (key != null) {
       sentinelListener.accept(key);
@@ -114,9 +144,10 @@ public final class BoundStore implements ObjectStore {
     checkBeforeRequest();
     if (StoreKeys.isDerived(key)) {
       store.put(key, content);
-      checkAfterWrite(key);
+      checkAfterDerivedWrite();
       return;
     }
+    long gapCount = sentinels.getGapCount();
     AtomicInteger attemptCount = new AtomicInteger();
     AtomicReference<CompletableFuture<Boolean>> firstCheck = new AtomicReference<>();
     store.put(
@@ -129,27 +160,33 @@ public final class BoundStore implements ObjectStore {
         });
     // The first check does not cover a retry or a hedge, and a check for each would multiply them.
     awaitCheck(attemptCount.get() == 1 ? Objects.requireNonNull(firstCheck.get()) : startCheck(0));
+    checkContinuity(gapCount);
   }
 
   @Override
   public void putFile(String key, Path source) throws IOException {
     checkBeforeRequest();
+    long gapCount = sentinels.getGapCount();
     store.putFile(key, source);
-    checkAfterWrite(key);
+    checkAfterWrite(key, gapCount);
   }
 
   @Override
   public void putParts(String key, PartSource source) throws IOException {
     checkBeforeRequest();
+    long gapCount = sentinels.getGapCount();
     store.putParts(key, source);
-    checkAfterWrite(key);
+    checkAfterWrite(key, gapCount);
   }
 
   /** The result counts only after a call of {@link #findLastMarker}. */
   @Override
   public boolean putIfAbsent(String key, byte[] content) throws IOException {
     checkBeforeConditionalWrite();
-    return store.putIfAbsent(key, content);
+    long gapCount = sentinels.getGapCount();
+    boolean created = store.putIfAbsent(key, content);
+    checkContinuity(gapCount);
+    return created;
   }
 
   @Override
@@ -180,7 +217,16 @@ public final class BoundStore implements ObjectStore {
   @Override
   public List<byte[]> getDurableSeries(IntFunction<String> keys, int maxCount) throws IOException {
     checkBeforeRequest();
-    return store.getDurableSeries(keys, maxCount);
+    long gapCount = sentinels.getGapCount();
+    List<byte[]> objects = store.getDurableSeries(keys, maxCount);
+    if (!objects.isEmpty()) {
+      try {
+        checkContinuity(gapCount);
+      } catch (RenewalGaps.UnwritableStoreException _) {
+        // A read-only store stays readable. If it is a clone, it has not gained an entry either.
+      }
+    }
+    return objects;
   }
 
   @Override
@@ -210,8 +256,10 @@ public final class BoundStore implements ObjectStore {
   @Override
   public void putMarker(String key) throws IOException {
     checkBeforeConditionalWrite();
+    long gapCount = sentinels.getGapCount();
     store.putMarker(key);
     checkIdentity();
+    checkContinuity(gapCount);
   }
 
   @Override
@@ -275,17 +323,27 @@ public final class BoundStore implements ObjectStore {
 
   private void runRenewals() {
     while (true) {
+      long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(RENEWAL_INTERVAL_MILLIS);
       try {
         renewSentinel();
       } catch (IOException _) {
         // The previous sentinel stays valid, and the node's own operations report the failure.
       }
-      Uninterruptibles.sleepUninterruptibly(RENEWAL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      Uninterruptibles.sleepUninterruptibly(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     }
   }
 
-  private void checkAfterWrite(String key) throws IOException {
-    if (latency == Latency.HIGH && StoreKeys.isDerived(key)) {
+  private void checkAfterWrite(String key, long gapCount) throws IOException {
+    if (StoreKeys.isDerived(key)) {
+      checkAfterDerivedWrite();
+    } else {
+      checkIdentity();
+      checkContinuity(gapCount);
+    }
+  }
+
+  private void checkAfterDerivedWrite() throws IOException {
+    if (latency == Latency.HIGH) {
       long intervalNanos = TimeUnit.MILLISECONDS.toNanos(store.getBatchIntervalMillis());
       var _ =
           sharedCheck.joinNextRun(
@@ -304,13 +362,14 @@ public final class BoundStore implements ObjectStore {
 
   /** Keeps requests from changing the copy, which may be a backup. */
   private void checkBeforeRequest() throws IOException {
-    if (latency == Latency.LOW || lastCheckFoundCopy) {
+    if (latency == Latency.LOW || lastCheckFoundCopy || gaps.isRefusedByPeers()) {
       checkIdentity();
     }
   }
 
   private void checkBeforeConditionalWrite() throws IOException {
     checkBeforeRequest();
+    awaitCheck(gaps.closeGap());
     if (conditionalWritesInDoubt) {
       checkConditionalWrites();
     }
@@ -318,6 +377,15 @@ public final class BoundStore implements ObjectStore {
 
   private void checkIdentity() throws IOException {
     awaitCheck(startCheck(0));
+  }
+
+  /** Follows a request that began when {@code gapCount} gaps had ended. */
+  private void checkContinuity(long gapCount) throws IOException {
+    awaitCheck(gaps.closeGap());
+    if (sentinels.getGapCount() != gapCount) {
+      // The challenge may have preceded the request, whose own check read the sentinel before it.
+      checkIdentity();
+    }
   }
 
   /** Requests that are routed within {@code delayNanos}, as a commit's files are, share it. */
@@ -355,12 +423,16 @@ public final class BoundStore implements ObjectStore {
     }
   }
 
-  private void awaitCheck(CompletableFuture<Boolean> check) throws IOException {
-    if (!RequestThreads.awaitResult(check)) {
-      throw new IOException(
-          locate("")
-              + " is no longer the store on which this node started; point it back, or stop all"
-              + " nodes and start them on the new one");
+  private void awaitCheck(Future<Boolean> check) throws IOException {
+    if (!RequestThreads.awaitResult(check) || gaps.isRefusedByPeers()) {
+      throw createCopyException();
     }
+  }
+
+  private IOException createCopyException() {
+    return new IOException(
+        locate("")
+            + " is no longer the store on which this node started; point it back, or stop all"
+            + " nodes and start them on the new one");
   }
 }

@@ -36,7 +36,8 @@ public final class ObjectStores {
     return new BoundStore(
         store,
         fingerprintKey,
-        store instanceof DirectoryStore ? BoundStore.Latency.LOW : BoundStore.Latency.HIGH);
+        store instanceof DirectoryStore ? BoundStore.Latency.LOW : BoundStore.Latency.HIGH,
+        System::currentTimeMillis);
   }
 
   /** A directory gets a cache without capacity, because it has the page cache. */

@@ -3,9 +3,12 @@ package io.snaproll.store;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,13 +16,20 @@ import org.jspecify.annotations.Nullable;
  * lacks: its own newest one, and the last one that a peer announced. An announcement may have been
  * delayed for any time, so it never replaces the process's own sentinel.
  *
- * <p>A writer numbers its sentinels, and deletes one only after {@link #RETAINED_COUNT} later ones.
- * So that many later ones count in place of an announced one. A clone cannot collect them, because
- * a writer repeats a number until it has confirmed it in the original. Thread-safe, except that one
- * thread writes.
+ * <p>A clone that was taken during a <i>gap</i> in the renewals has the own sentinel, whatever its
+ * age. A gap therefore ends only with a <i>challenge</i>: a sentinel whose random name no clone can
+ * have, and that the peers have looked for. The daily cleanup deletes it.
+ *
+ * <p>A writer numbers its other sentinels, and deletes one only after {@link #RETAINED_COUNT} later
+ * ones. So that many later ones count in place of an announced one. A clone cannot collect them,
+ * because a writer repeats a number until it has confirmed it in the original. Thread-safe, except
+ * that one thread renews.
  */
 final class Sentinels {
   static final int RETAINED_COUNT = 5;
+
+  /** An own sentinel that is older is a gap. So this is also the age of a clone that can pass. */
+  static final long MAX_AGE_MILLIS = 4_000;
 
   /** A backup program fails on an object that it listed and cannot read, so deletions are rare. */
   static final int RENEWALS_PER_DELETION = 30;
@@ -27,25 +37,64 @@ final class Sentinels {
   /** Counted in renewals, so that neither a wrong clock nor a full store ages a live sentinel. */
   private static final int RENEWALS_PER_CLEANUP = 86_400;
 
+  private static final String KEY_PREFIX = BoundStore.PREFIX + "sentinel-";
+
   /** The last group of a UUID's text holds the number. */
   private static final int NUMBER_LENGTH = 12;
 
+  /** {@code millis} precedes the write of {@code key}; {@code gapCount} counts the ended gaps. */
+  record Own(@Nullable String key, long millis, long gapCount) {}
+
   private final ObjectStore store;
+  private final LongSupplier clockMillis;
+  private final AtomicReference<Own> own;
+  private final AtomicLong nextNumber = new AtomicLong();
   private final long writerId = UUID.randomUUID().getLeastSignificantBits();
   private final AtomicReference<@Nullable String> announcedKey = new AtomicReference<>();
   private final Deque<String> ownKeys = new ArrayDeque<>();
-  private volatile @Nullable String ownKey;
   private volatile @Nullable String foundAnnouncedKey;
   private Set<String> keysAtLastCleanup = Set.of();
   private long renewalCount;
 
-  Sentinels(ObjectStore store) {
+  /** {@code clockMillis} is a wall clock, which also counts a suspension of the machine. */
+  Sentinels(ObjectStore store, LongSupplier clockMillis) {
     this.store = store;
+    this.clockMillis = clockMillis;
+    own = new AtomicReference<>(new Own(null, 0, 0));
+  }
+
+  boolean hasGap() {
+    Own current = Objects.requireNonNull(own.get());
+    return current.key() != null
+        && Math.abs(clockMillis.getAsLong() - current.millis()) > MAX_AGE_MILLIS;
+  }
+
+  long getGapCount() {
+    return Objects.requireNonNull(own.get()).gapCount();
+  }
+
+  /** Writes a challenge, which counts only after {@link #adoptChallenge}. */
+  Own writeChallenge() throws IOException {
+    // A clone may have the number that was unconfirmed when the gap began.
+    nextNumber.incrementAndGet();
+    String key = KEY_PREFIX + UUID.randomUUID();
+    Own challenge = new Own(key, clockMillis.getAsLong(), getGapCount() + 1);
+    store.put(key, new byte[0]);
+    return challenge;
+  }
+
+  void adoptChallenge(Own challenge) {
+    own.set(challenge);
+  }
+
+  /** The wait for the peers must not count as the next gap. */
+  void adoptUnansweredChallenge(Own challenge) {
+    own.set(new Own(challenge.key(), clockMillis.getAsLong(), challenge.gapCount()));
   }
 
   /** Returns false if the store is a clone that is older than this process's newest sentinel. */
   boolean findOwnKey() throws IOException {
-    String key = ownKey;
+    String key = Objects.requireNonNull(own.get()).key();
     return key == null || store.get(key) != null;
   }
 
@@ -78,14 +127,18 @@ final class Sentinels {
    * @param checkedStore fails a write that may have reached a copy
    */
   @Nullable String writeNext(ObjectStore checkedStore) throws IOException {
-    String key = BoundStore.PREFIX + "sentinel-" + new UUID(writerId, renewalCount);
+    long gapCount = getGapCount();
+    long startMillis = clockMillis.getAsLong();
+    String key = KEY_PREFIX + new UUID(writerId, nextNumber.get());
     checkedStore.put(key, new byte[0]);
     // A sentinel that went to a copy just before the path was pointed back would fail every check.
     if (store.get(key) == null) {
       return null;
     }
     renewalCount++;
-    ownKey = key;
+    nextNumber.incrementAndGet();
+    own.updateAndGet(
+        current -> current.gapCount() == gapCount ? new Own(key, startMillis, gapCount) : current);
     ownKeys.add(key);
     return key;
   }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.reflect.Reflection;
 import io.snaproll.cluster.LocalCluster;
-import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
@@ -15,17 +14,24 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BoundStoreTest {
   private static final byte[] CONTENT = {1};
 
+  private final AtomicLong clockMillis = new AtomicLong();
+  private final AtomicBoolean peerIsSilent = new AtomicBoolean();
+  private final AtomicInteger challengeCount = new AtomicInteger();
   @TempDir Path directory;
   private ObjectStore original;
   private ObjectStore copy;
@@ -43,7 +49,7 @@ class BoundStoreTest {
   @ParameterizedTest
   @EnumSource
   void refusesAReplicaThatHasEveryObject(BoundStore.Latency latency) throws Throwable {
-    BoundStore store = new BoundStore(linked, "config", latency);
+    BoundStore store = new BoundStore(linked, "config", latency, clockMillis::get);
     store.renewSentinel();
     copyObjects();
 
@@ -152,7 +158,6 @@ class BoundStoreTest {
   }
 
   @Test
-  @ExpectedFailure("Expecting code to raise a throwable")
   void followerRefusesACloneThatWasTakenDuringItsPause() throws IOException {
     BoundStore store = resumeOnClone();
 
@@ -160,7 +165,6 @@ class BoundStoreTest {
   }
 
   @Test
-  @ExpectedFailure("Expecting code to raise a throwable")
   void formerLeaderDoesNotAppendToACloneThatWasTakenDuringItsPause() throws IOException {
     BoundStore store = resumeOnClone();
 
@@ -171,6 +175,106 @@ class BoundStoreTest {
               store.putIfAbsent("log/1", CONTENT);
               store.findLastMarker("boundary/");
             });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"put", "putIfAbsent", "putFile", "putMarker"})
+  void writeThatSpansAPauseDoesNotCountOnAClone(String methodName) throws Throwable {
+    AtomicBoolean pauses = new AtomicBoolean();
+    BoundStore store =
+        bindWithPeer(
+            new InterceptedStore(
+                linked,
+                (operation, _) -> {
+                  if (operation.startsWith("put") && pauses.getAndSet(false)) {
+                    cloneDuringGap();
+                  }
+                }));
+    Path file = Files.write(directory.resolve("file"), CONTENT);
+    pauses.set(true);
+
+    assertThatIOException()
+        .isThrownBy(
+            () -> {
+              switch (methodName) {
+                case "put" -> store.put("data/a", CONTENT);
+                case "putIfAbsent" -> store.putIfAbsent("log/1", CONTENT);
+                case "putFile" -> store.putFile("data/a", file);
+                default -> store.putMarker("boundary/0000000000000001");
+              }
+            })
+        .withMessageContaining("no longer the store");
+  }
+
+  @Test
+  void entryThatOnlyACloneHasIsNotReadAfterAGap() throws IOException {
+    BoundStore store = bindWithPeer(linked);
+    cloneDuringGap();
+    copy.putIfAbsent("log/1", CONTENT);
+
+    assertThatIOException().isThrownBy(() -> store.getDurableSeries(i -> "log/" + (i + 1), 2));
+  }
+
+  @Test
+  void refusedCloneStaysRefusedWithoutPeersUntilTheLinkIsRestored() throws IOException {
+    BoundStore store = resumeOnClone();
+    assertThatIOException().isThrownBy(store::renewSentinel);
+    peerIsSilent.set(true);
+    assertThatIOException().isThrownBy(store::renewSentinel);
+    assertThatIOException().isThrownBy(() -> store.findLastMarker("boundary/"));
+
+    peerIsSilent.set(false);
+    pointLinkAt("original");
+    store.renewSentinel();
+
+    assertThat(store.putIfAbsent("log/2", CONTENT)).isTrue();
+    assertThat(copy.list("log/")).isEmpty();
+  }
+
+  @Test
+  void cloneOfAGapIsRefusedAlsoAfterTheGapEndedOnTheOriginal() throws IOException {
+    BoundStore store = resumeOnClone();
+    pointLinkAt("original");
+    store.put("data/a", CONTENT);
+
+    pointLinkAt("copy");
+
+    assertThatIOException().isThrownBy(() -> store.put("data/b", CONTENT));
+  }
+
+  @Test
+  void lastSurvivorContinuesAfterOneChallenge() throws IOException {
+    BoundStore store = bindWithPeer(linked);
+    peerIsSilent.set(true);
+    clockMillis.addAndGet(Sentinels.MAX_AGE_MILLIS + 1);
+
+    assertThat(store.putIfAbsent("log/1", CONTENT)).isTrue();
+    store.renewSentinel();
+    store.put("data/a", CONTENT);
+
+    assertThat(challengeCount).hasValue(1);
+  }
+
+  @Test
+  void readOnlyStoreStaysReadableAfterAGap() throws IOException {
+    original.putIfAbsent("log/1", CONTENT);
+    AtomicBoolean isReadOnly = new AtomicBoolean();
+    BoundStore store =
+        bindWithPeer(
+            new InterceptedStore(
+                linked,
+                (operation, _) -> {
+                  if (isReadOnly.get() && operation.startsWith("put")) {
+                    throw new IOException("read-only");
+                  }
+                }));
+    isReadOnly.set(true);
+    clockMillis.addAndGet(Sentinels.MAX_AGE_MILLIS + 1);
+
+    assertThat(store.getDurableSeries(i -> "log/" + (i + 1), 2)).containsExactly(CONTENT);
+    assertThatIOException()
+        .isThrownBy(() -> store.putIfAbsent("log/2", CONTENT))
+        .withMessage("read-only");
   }
 
   @Test
@@ -201,7 +305,7 @@ class BoundStoreTest {
 
   @Test
   void derivedWritesStopSoonAfterTheyReachACopy() throws Exception {
-    BoundStore store = new BoundStore(linked, "config", BoundStore.Latency.HIGH);
+    BoundStore store = new BoundStore(linked, "config", BoundStore.Latency.HIGH, clockMillis::get);
     copyObjects();
     pointLinkAt("copy");
 
@@ -213,21 +317,47 @@ class BoundStoreTest {
     assertThat(copy.get("rollups/b")).isNull();
   }
 
-  /** Returns the store of a process that was paused while a peer renewed and appended log/1. */
+  /** Returns the store of a process that was paused while a peer appended log/1. */
   private BoundStore resumeOnClone() throws IOException {
-    BoundStore store = bindWithoutFingerprint(linked, BoundStore.Latency.HIGH);
-    BoundStore peer = bindWithoutFingerprint(original, BoundStore.Latency.HIGH);
-    store.renewSentinel();
-    copyObjects();
-    for (int i = 0; i < Sentinels.RETAINED_COUNT; i++) {
-      peer.renewSentinel();
-    }
-    peer.putIfAbsent("log/1", CONTENT);
-    pointLinkAt("copy");
+    BoundStore store = bindWithPeer(linked);
+    cloneDuringGap();
+    original.putIfAbsent("log/1", CONTENT);
     return store;
   }
 
-  private static BoundStore bindWithoutFingerprint(ObjectStore store, BoundStore.Latency latency)
+  private void cloneDuringGap() throws IOException {
+    copyObjects();
+    clockMillis.addAndGet(Sentinels.MAX_AGE_MILLIS + 1);
+    pointLinkAt("copy");
+  }
+
+  /** Returns a store that has renewed its sentinel, and whose one peer uses the original. */
+  private BoundStore bindWithPeer(ObjectStore target) throws IOException {
+    BoundStore store = bindWithoutFingerprint(target, BoundStore.Latency.HIGH);
+    BoundStore peer = bindWithoutFingerprint(original, BoundStore.Latency.HIGH);
+    store.setPeerStores(
+        new PeerStores() {
+          @Override
+          public boolean isEmpty() {
+            return false;
+          }
+
+          @Override
+          public CompletableFuture<Presence> findSentinel(String key) {
+            challengeCount.incrementAndGet();
+            if (peerIsSilent.get()) {
+              clockMillis.addAndGet(Sentinels.MAX_AGE_MILLIS + 1);
+              return CompletableFuture.completedFuture(Presence.UNKNOWN);
+            }
+            return peer.findPeerSentinel(key)
+                .thenApply(lookup -> lookup.found() ? Presence.FOUND : Presence.MISSING);
+          }
+        });
+    store.renewSentinel();
+    return store;
+  }
+
+  private BoundStore bindWithoutFingerprint(ObjectStore store, BoundStore.Latency latency)
       throws IOException {
     ObjectStore cloned =
         Reflection.newProxy(
@@ -241,7 +371,7 @@ class BoundStoreTest {
                 throw e.getCause();
               }
             });
-    return new BoundStore(cloned, "config", latency);
+    return new BoundStore(cloned, "config", latency, clockMillis::get);
   }
 
   private void assertRefusesCopy(BoundStore store) throws Throwable {

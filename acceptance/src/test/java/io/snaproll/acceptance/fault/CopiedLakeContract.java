@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -116,6 +117,27 @@ public abstract class CopiedLakeContract {
       pointLocation(repointed.getId(), Store.ORIGINAL);
       commitOrder(repointed);
     }
+    assertOriginalHasEveryOrder();
+  }
+
+  @Test
+  void leaderThatResumesOnACloneOfItsPauseAcknowledgesNothing() throws IOException {
+    String leaderId = getLeaderId(nodes.getFirst());
+    List<Node> leaderLast = nodes.getLast().getId().equals(leaderId) ? nodes : nodes.reversed();
+    Node paused = leaderLast.getLast();
+    paused.pauseProcess();
+    copyNewFiles();
+    commitOrder(leaderLast.getFirst());
+    waitForNewSentinels();
+    pointLocation(paused.getId(), Store.COPY);
+    CompletableFuture<Response> response =
+        CompletableFuture.supplyAsync(() -> sendOrderOnce(paused));
+
+    paused.resumeProcess();
+
+    assertProblem(response.join(), 503);
+    pointLocation(paused.getId(), Store.ORIGINAL);
+    commitOrder(paused);
     assertOriginalHasEveryOrder();
   }
 
