@@ -92,6 +92,13 @@ BEGIN
   RAISE feature_not_supported USING MESSAGE = 'set_config is supported only in a SELECT of nothing but its calls, with literals or parameters; use SET';
 END $$;
 
+-- A session's settings are the node's. The functions above keep calling the original.
+UPDATE pg_proc SET pronamespace = 'pg_replaced'::regnamespace WHERE proname = 'current_setting';
+CREATE FUNCTION pg_catalog.current_setting(text, boolean) RETURNS text STABLE RETURN COALESCE(
+  NULLIF(pg_replaced.current_setting('snaproll.settings', true), '')::json ->> lower($1),
+  pg_replaced.current_setting($1, $2));
+CREATE FUNCTION pg_catalog.current_setting(text) RETURNS text STABLE RETURN pg_catalog.current_setting($1, false);
+
 -- Both only multiply. They declare the unit of the product to UnitChecker.
 CREATE FUNCTION pg_catalog.convert_unit(numeric, numeric, text) RETURNS numeric IMMUTABLE PARALLEL SAFE RETURN $1 * $2;
 CREATE FUNCTION pg_catalog.scale_amount(numeric, numeric) RETURNS numeric IMMUTABLE PARALLEL SAFE RETURN $1 * $2;

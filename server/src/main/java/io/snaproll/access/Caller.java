@@ -31,9 +31,13 @@ public record Caller(AccessRole role, String subject, @Nullable RowFilter filter
     }
   }
 
+  public boolean hasPermission(Permission permission) {
+    return role.grants(permission);
+  }
+
   /** Throws FORBIDDEN unless the role grants {@code permission}. */
   public void checkPermission(Permission permission) {
-    if (!role.grants(permission)) {
+    if (!hasPermission(permission)) {
       throw RequestException.forbidden(
           "role=%s may not %s".formatted(role.wireName(), permission.description));
     }

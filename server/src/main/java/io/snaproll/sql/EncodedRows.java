@@ -17,9 +17,29 @@ import org.jspecify.annotations.Nullable;
 public final class EncodedRows implements RowSet {
   private static final int ROW_OVERHEAD_BYTES = 32;
 
-  private final List<byte[]> bodies = new ArrayList<>();
+  private final List<byte[]> bodies;
 
   private String commandTag = "";
+
+  EncodedRows() {
+    this(new ArrayList<>());
+  }
+
+  private EncodedRows(List<byte[]> bodies) {
+    this.bodies = bodies;
+  }
+
+  @Override
+  public EncodedRows slice(int startRow, int endRow, boolean isReversed) {
+    List<byte[]> part = bodies.subList(startRow, endRow);
+    return new EncodedRows(isReversed ? part.reversed() : part);
+  }
+
+  /** Adds a row of one column of type text, whose two formats are equal. */
+  void addTextRow(String text, WorkLimits limits) {
+    byte[] bytes = text.getBytes(UTF_8);
+    addRow(Unpooled.buffer().writeShort(1).writeInt(bytes.length).writeBytes(bytes), limits);
+  }
 
   void setCommandTag(String tag) {
     commandTag = tag;

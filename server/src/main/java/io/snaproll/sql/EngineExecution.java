@@ -72,6 +72,9 @@ final class EngineExecution {
   private final RequestContext context;
   private final List<QueryResult> inputs = new ArrayList<>();
 
+  /** What EXPLAIN shows of the reads. */
+  private final List<String> shardRequests = new ArrayList<>();
+
   EngineExecution(Prepared prepared, Frame frame, Reader reader, RequestContext context) {
     this.prepared = prepared;
     this.frame = frame;
@@ -111,6 +114,7 @@ final class EngineExecution {
   private CompletableFuture<Result> repeatWithoutEqualities(
       EnginePool engines, SqlRequest request, Answer answer, boolean[] isBinary) {
     inputs.clear();
+    shardRequests.clear();
     return engines
         .submit(context, request.timer(), engine -> createPlan(engine, false))
         .thenCompose(
@@ -184,13 +188,20 @@ final class EngineExecution {
             tree, objects, conditions, condition -> findSingleValue(condition, planning), planning);
       }
       return new EnginePlan(
-          prepared.isCopy()
-              ? new EngineConnection.Binding(
-                  "COPY (%s) TO STDOUT %s"
-                      .formatted(parsed.formatWithColumnNames(), statement.copyOptions()),
-                  List.of(),
-                  List.of())
-              : binding,
+          switch (statement.destination()) {
+            case Statement.ToCopy(String options) ->
+                new EngineConnection.Binding(
+                    "COPY (%s) TO STDOUT %s".formatted(parsed.formatWithColumnNames(), options),
+                    List.of(),
+                    List.of());
+            case Statement.ToExplain explain ->
+                new EngineConnection.Binding(
+                    explain.prefix() + " " + binding.sql(),
+                    binding.oids(),
+                    binding.values(),
+                    binding.assignments());
+            default -> binding;
+          },
           scans,
           conditions.hasFollowedEquality(),
           tree.countOuterJoins() > 1);
@@ -269,6 +280,12 @@ final class EngineExecution {
   private CompletableFuture<Answer> readView(
       ViewScan scan, List<View> allViews, ReadOptions options) {
     Query query = scan.buildQuery(() -> reader.startQuery(scan.view()), frame, options);
+    if (statement.destination() instanceof Statement.ToExplain explain) {
+      shardRequests.add(query.text());
+      if (!explain.analyzes()) {
+        return reader.read(List.of(), List.of(), options);
+      }
+    }
     return reader
         .read(List.of(query), allViews, query.options())
         .thenApply(
@@ -289,7 +306,13 @@ final class EngineExecution {
       scan.writeRows(inputs.get(i), engine, context);
     }
     assignSession(connection, answer.snapshotId(), plan.keepsJoinOrder());
-    return new Result(readRows(connection, plan.binding(), isBinary), answer, context);
+    EncodedRows rows = readRows(connection, plan.binding(), isBinary);
+    if (statement.destination() instanceof Statement.ToExplain explain
+        && explain.format().equals("text")) {
+      rows.addTextRow("Evaluation: " + (prepared.plan != null ? "tile" : "engine"), context);
+      shardRequests.forEach(request -> rows.addTextRow("Shards: " + request, context));
+    }
+    return new Result(rows, answer, context);
   }
 
   private EncodedRows readRows(
@@ -315,6 +338,7 @@ final class EngineExecution {
       throws IOException {
     connection.runScript(
         frame.settings.formatEngineScript()
+            + frame.settings.formatVisibleValues()
             + "SET snaproll.time = '%s'; SET snaproll.principal = '%s'; SET snaproll.version = 'PostgreSQL %s'; SET snaproll.snapshot_id = '%d'; SET join_collapse_limit = %s"
                 .formatted(
                     ValueText.format(ColumnType.TIMESTAMPTZ, frame.timeMicros),

@@ -68,6 +68,10 @@ record EngineStatement(
     }
   }
 
+  List<ParameterType> listParameterTypes() {
+    return Lists.transform(description.parameterOids(), ParameterType::ofEncoded);
+  }
+
   private static String replaceSessionKeywords(String query) {
     List<Token> tokens = Lexer.split(query).getFirst().tokens();
     StringBuilder sql = new StringBuilder();

@@ -3,13 +3,20 @@ package io.snaproll.sql;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Streams;
 import io.snaproll.schema.Schema;
+import io.snaproll.sql.engine.EngineConnection;
 import io.snaproll.sql.error.SqlException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that has been checked against one catalog. Immutable, and shared by its callers. */
 public final class Prepared {
+  /** A MOVE that may also name a portal. */
+  public record ForwardMove(String name, int rowCount) {}
+
+  private static final Map<String, Integer> PLAN_OIDS_BY_FORMAT = Map.of("json", 114, "xml", 142);
+
   final Statement statement;
   final Schema schema;
 
@@ -29,7 +36,7 @@ public final class Prepared {
     // The syntax tree is many times the size of the text.
     this.statement =
         statement instanceof Statement.Read read
-            ? new Statement.Read(read.query(), null, read.copyOptions())
+            ? new Statement.Read(read.query(), null, read.destination())
             : statement;
     this.plan = plan;
     this.columns = columns;
@@ -44,14 +51,18 @@ public final class Prepared {
     String text = this.statement.toString();
     sizeBytes =
         SqlMemory.estimateDescriptionBytes(text.length(), columns.size(), types.size())
-            + (plan == null ? 0 : SqlMemory.estimatePlanBytes(text));
+            + (plan == null && !(statement instanceof Statement.InsertValues)
+                ? 0
+                : SqlMemory.estimatePlanBytes(text));
   }
 
   /** Returns null for a query that the engine must answer or refuse. */
   static @Nullable Prepared tryCreate(
       Statement statement, Catalog catalog, List<ParameterType> declaredTypes) {
     if (statement instanceof Statement.Read read) {
-      return tryCreateTile(read, catalog, declaredTypes, false);
+      return read.destination() instanceof Statement.ToExplain
+          ? null
+          : tryCreateTile(read, catalog, declaredTypes, false);
     }
     List<ParameterType> types = new ArrayList<>(declaredTypes);
     ExpressionCompiler compiler = new ExpressionCompiler(List.of(), types, false);
@@ -69,11 +80,22 @@ public final class Prepared {
         }
       }
       case Statement.Show(String name) ->
-          columns.add(new ResultColumn(Setting.formatLabel(name), SqlType.TEXT));
+          columns.add(new ResultColumn(Setting.getByName(name).sqlName, SqlType.TEXT));
       case Statement.Explain(String viewName) -> {
         List<String> lines = catalog.schema().explainView(catalog.getRelation(viewName).view());
         columns.add(new ResultColumn("QUERY PLAN", SqlType.TEXT));
         return new Prepared(new Statement.PlanText(lines), catalog, null, types, columns);
+      }
+      case Statement.Insert insert -> {
+        InsertPlan plan = InsertPlan.tryCreate(insert, catalog.schema(), types);
+        return plan == null
+            ? null
+            : new Prepared(new Statement.InsertValues(plan), catalog, null, types, columns);
+      }
+      case Statement.CopyIn(Statement.TableName name, CopyOptions options) -> {
+        EventTarget target = EventTarget.resolve(name, catalog.schema());
+        options.checkColumns(target);
+        return new Prepared(new Statement.CopyPlan(target, options), catalog, null, types, columns);
       }
       default -> {}
     }
@@ -112,9 +134,58 @@ public final class Prepared {
     return parameterTypes;
   }
 
-  /** Returns no columns if the statement returns no rows, or copies them. */
+  /** Returns the columns of the client's rows. Those of a FETCH are its cursor's. */
   public List<ResultColumn> columns() {
-    return isCopy() ? List.of() : columns;
+    return switch (findDestination()) {
+      case null -> columns;
+      case Statement.ToClient _ -> columns;
+      case Statement.ToExplain explain ->
+          List.of(
+              new ResultColumn(
+                  new EngineConnection.Field(
+                      "QUERY PLAN",
+                      PLAN_OIDS_BY_FORMAT.getOrDefault(explain.format(), SqlType.TEXT.oid()),
+                      -1,
+                      -1)));
+      default -> List.of();
+    };
+  }
+
+  /** Returns the columns of the query, wherever its rows go. */
+  public List<ResultColumn> getQueryColumns() {
+    return columns;
+  }
+
+  Statement.@Nullable Destination findDestination() {
+    return statement instanceof Statement.Read read ? read.destination() : null;
+  }
+
+  /** Returns null unless the statement is a FETCH. */
+  public @Nullable String findFetchedCursorName() {
+    return statement instanceof Statement.Fetch fetch && !fetch.isMove()
+        ? fetch.cursorName()
+        : null;
+  }
+
+  /** Returns null unless the statement is a MOVE FORWARD. */
+  public @Nullable ForwardMove findForwardMove() {
+    return statement instanceof Statement.Fetch fetch
+            && fetch.isMove()
+            && fetch.direction() == Cursor.Direction.FORWARD
+            && fetch.count() > 0
+        ? new ForwardMove(fetch.cursorName(), (int) fetch.count())
+        : null;
+  }
+
+  /** Returns null unless the statement is a COPY FROM STDIN. */
+  public @Nullable CopyOptions findCopyInOptions() {
+    return statement instanceof Statement.CopyPlan copy ? copy.options() : null;
+  }
+
+  /** Returns whether the client gets the rows of a query, as the statement's own. */
+  public boolean returnsQueryRows() {
+    return findDestination() instanceof Statement.ToClient
+        || findDestination() instanceof Statement.ToExplain;
   }
 
   /** Returns whether a result with {@code otherColumns} is the one that the client expects. */
@@ -130,7 +201,14 @@ public final class Prepared {
   }
 
   public int getCopiedColumnCount() {
-    return columns.size();
+    return statement instanceof Statement.CopyPlan copy
+        ? copy.target().columns().size()
+        : columns.size();
+  }
+
+  /** Returns whether the session's zone can change the meaning of a parameter. */
+  public boolean readsParametersInZone() {
+    return isSelect() || statement instanceof Statement.InsertValues;
   }
 
   public boolean isSelect() {
@@ -138,6 +216,6 @@ public final class Prepared {
   }
 
   public boolean isCopy() {
-    return statement instanceof Statement.Read read && read.copyOptions() != null;
+    return findDestination() instanceof Statement.ToCopy;
   }
 }

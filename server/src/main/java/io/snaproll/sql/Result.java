@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.snaproll.query.coordinate.Answer;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.sql.error.SqlState;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a statement, whose memory is accounted for until {@link #release}. */
@@ -14,11 +15,17 @@ public final class Result {
 
   private final String command;
   private final RowSet rows;
+  private final List<String> warnings;
   private final @Nullable Answer answer;
   private final @Nullable RequestContext context;
 
   /** Creates the result of a statement other than SELECT. */
   Result(String command, RowSet rows) {
+    this(command, rows, List.of());
+  }
+
+  Result(String command, RowSet rows, List<String> warnings) {
+    this.warnings = warnings;
     this.command = command;
     this.rows = rows;
     answer = null;
@@ -27,9 +34,15 @@ public final class Result {
 
   Result(RowSet rows, Answer answer, RequestContext context) {
     command = "SELECT";
+    warnings = List.of();
     this.rows = rows;
     this.answer = answer;
     this.context = context;
+  }
+
+  /** Returns a result without rows. */
+  public static Result ofCommand(String tag) {
+    return new Result(tag, RowSet.of(List.of()));
   }
 
   public static void checkRowLength(long byteCount) {
@@ -39,9 +52,15 @@ public final class Result {
     }
   }
 
-  /** Returns PostgreSQL's command tag, without a row count. */
-  public String command() {
-    return command;
+  /** Returns PostgreSQL's command tag, after {@code sentRowCount} rows. */
+  public String formatCommandTag(long sentRowCount) {
+    return command.equals("SELECT") || command.equals("FETCH")
+        ? command + " " + sentRowCount
+        : command;
+  }
+
+  public List<String> warnings() {
+    return warnings;
   }
 
   public RowSet rows() {

@@ -19,6 +19,27 @@ public interface RowSet {
     return NO_LONG;
   }
 
+  /** Returns the rows from {@code startRow} up to {@code endRow}, without copying them. */
+  default RowSet slice(int startRow, int endRow, boolean isReversed) {
+    RowSet source = this;
+    return new RowSet() {
+      @Override
+      public int rowCount() {
+        return endRow - startRow;
+      }
+
+      @Override
+      public @Nullable Object getValue(int row, int column) {
+        return source.getValue(isReversed ? endRow - 1 - row : startRow + row, column);
+      }
+
+      @Override
+      public long getLong(int row, int column) {
+        return source.getLong(isReversed ? endRow - 1 - row : startRow + row, column);
+      }
+    };
+  }
+
   static RowSet createNullRow(int columnCount) {
     return of(List.<@Nullable Object[]>of(new Object[columnCount]));
   }

@@ -1,5 +1,6 @@
 package io.snaproll.sql;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -10,6 +11,7 @@ import io.snaproll.access.Caller;
 import io.snaproll.access.Permission;
 import io.snaproll.access.RequestOwners;
 import io.snaproll.query.plan.ReadOptions;
+import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.ValueText;
 import io.snaproll.schema.syntax.Expression;
@@ -18,6 +20,7 @@ import io.snaproll.schema.syntax.Expression.StringLiteral;
 import io.snaproll.sql.Statement.Control;
 import io.snaproll.sql.engine.EncodedValue;
 import io.snaproll.sql.engine.StatementTimer;
+import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,22 +29,26 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one SQL connection. Unless SET selects a snapshot, a read is at or after every
  * snapshot that the session has read. All reads of a transaction are at the snapshot of its first;
- * outside BEGIN, a transaction lasts until {@link #endImplicitTransaction}. Owned by a
+ * outside BEGIN, a transaction lasts until {@link #endImplicitTransaction}. Its writes are
+ * committed together at its end, and the session's later reads include them. Owned by a
  * single-threaded executor, and executes one statement at a time.
  */
 public final class Session {
-  /** The parameter that reports the snapshot of the latest SELECT. */
+  /** The parameter that reports the snapshot of the latest SELECT or commit. */
   public static final String SNAPSHOT_ID = "snaproll.snapshot_id";
 
   /** The limits of a read and of its evaluation end a statement before a longer timeout can. */
   private static final long MAX_EFFECTIVE_TIMEOUT_MILLIS = 2 * SqlService.ANALYST_TIMEOUT_MILLIS;
 
+  private static final String INSERT_TAG = "INSERT 0 ";
   private static final int MAX_SAVEPOINT_COUNT = 64;
   private static final int MAX_NAME_LENGTH = 63;
   private static final RowSet NO_ROWS = RowSet.of(List.of());
@@ -61,9 +68,16 @@ public final class Session {
     void handleTransactionEnd();
   }
 
-  private record SavedState(String name, Settings settings, Settings settingsAfterCommit) {}
+  private record SavedState(
+      String name,
+      Settings settings,
+      Settings settingsAfterCommit,
+      int writeCount,
+      long nextCursorNumber) {}
 
   private final List<SavedState> savepoints = new ArrayList<>(0);
+  private final Cursors cursors = new Cursors();
+  private final PendingWrites writes;
   private final SqlService service;
   private final Caller caller;
   private final String owner;
@@ -91,7 +105,11 @@ public final class Session {
 
   public Session(
       SqlService service, Caller caller, String owner, Executor executor, Listener listener) {
-    caller.checkPermission(Permission.QUERY);
+    boolean mayWrite = caller.hasPermission(Permission.WRITE_EVENTS);
+    if (!mayWrite) {
+      caller.checkPermission(Permission.QUERY);
+    }
+    writes = new PendingWrites(service.createContext(MemoryPool.WRITES, owner));
     this.service = service;
     this.caller = caller;
     this.owner = owner;
@@ -99,8 +117,9 @@ public final class Session {
     this.listener = listener;
     service.peers().getOpenTransactions().recordSessionStart();
     defaults =
-        Settings.DEFAULT.assignValue(
-            Setting.SESSION_AUTHORIZATION, caller.getPrincipal().toString());
+        Settings.DEFAULT
+            .assignValue(Setting.SESSION_AUTHORIZATION, caller.getPrincipal().toString())
+            .assignValue(Setting.DEFAULT_READ_ONLY, mayWrite ? "off" : "on");
     settings = defaults;
     settingsAfterCommit = defaults;
     settingsAfterRollback = defaults;
@@ -120,7 +139,7 @@ public final class Session {
         () -> {
           defaults = settings;
           highestSnapshotId = requestedMinSnapshotId;
-          endImplicitTransaction();
+          endTransaction(true);
         });
   }
 
@@ -162,7 +181,7 @@ public final class Session {
     return superviseStep(service.prepare(request, text, types), request.timer());
   }
 
-  /** Returns the snapshot of the latest SELECT, or -1. */
+  /** Returns the snapshot of the latest SELECT or commit, or -1. */
   public long lastSnapshotId() {
     return lastSnapshotId;
   }
@@ -177,23 +196,57 @@ public final class Session {
       boolean[] isBinary,
       SessionZone parseZone) {
     Statement statement = prepared.statement;
-    if (status == Status.FAILED
-        && statement != Control.COMMIT
+    if (statement != Control.COMMIT
         && statement != Control.ROLLBACK
         && !(statement instanceof Statement.Savepoint(String command, _)
             && command.equals("ROLLBACK"))) {
-      throw SqlState.IN_FAILED_TRANSACTION.createError(
-          "a statement of this transaction has failed; send ROLLBACK");
+      checkNotFailed();
     }
     if (!prepared.isSelect()) {
       timer = null;
     }
     return switch (statement) {
-      case Statement.Deferred _, Statement.Explain _ ->
-          throw new IllegalArgumentException("statement is not prepared");
-      // PostgreSQL analyzes the query of a COPY at each execution.
-      case Statement.Read _ ->
-          select(prepared, parameters, isBinary, prepared.isCopy() ? getZone() : parseZone);
+      case Statement.Deferred _,
+          Statement.Explain _,
+          Statement.Insert _,
+          Statement.CopyIn _,
+          Statement.CopyPlan _ ->
+          throw new IllegalArgumentException("statement=" + statement + " cannot be executed");
+      case Statement.Read read ->
+          switch (read.destination()) {
+            case Statement.ToClient _, Statement.ToExplain _ ->
+                select(prepared, parameters, isBinary, parseZone);
+            // PostgreSQL analyzes the query of a COPY at each execution.
+            case Statement.ToCopy _ -> select(prepared, parameters, isBinary, getZone());
+            case Statement.ToCursor declaration ->
+                declareCursor(declaration, prepared, parameters, parseZone);
+            case Statement.ToTable(EventTarget target) ->
+                insertQueryRows(target, prepared, parameters, parseZone);
+          };
+      case Statement.InsertValues(InsertPlan plan) ->
+          insertValues(plan, prepared, parameters, parseZone);
+      case Statement.Define(String command, String ddl) -> {
+        checkWritable(Permission.ADMINISTER);
+        writes.addWrite(new PendingWrites.Definition(ddl));
+        yield complete(command);
+      }
+      case Statement.Fetch fetch ->
+          cursors.getCursor(fetch.cursorName()).fetchRows(fetch, isBinary, getZone());
+      case Statement.CloseCursor(String name) -> {
+        if (name == null) {
+          cursors.closeFrom(0);
+        } else {
+          cursors.closeCursor(cursors.getCursor(name).declaration.name());
+        }
+        yield complete(name == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR");
+      }
+      case Statement.SetMode(String command, Setting setting, Boolean isReadOnly) -> {
+        status = command.equals("BEGIN") ? Status.OPEN : status;
+        yield isReadOnly == null
+            ? complete(command)
+            : assignSetting(setting.sqlName, isReadOnly.toString(), false)
+                .thenCompose(_ -> complete(command));
+      }
       case Statement.Savepoint savepoint -> complete(applySavepoint(savepoint));
       case Statement.Cleanup cleanup -> complete(cleanup.command());
       case Statement.Assign assign ->
@@ -205,7 +258,7 @@ public final class Session {
       case Statement.SetConfig(List<Statement.ConfigCall> calls) ->
           callSetConfig(calls, prepared, parameters);
       case Statement.Show(String name) ->
-          completedFuture(createRowResult("SHOW", List.of(showSetting(Setting.getByName(name)))));
+          completedFuture(createRowResult("SHOW", List.of(showSetting(name))));
       case Statement.PlanText(List<String> lines) -> {
         caller.checkPermission(Permission.EXPLAIN);
         List<@Nullable Object[]> rows = new ArrayList<>();
@@ -216,7 +269,7 @@ public final class Session {
         listener.deallocate(name);
         yield complete(name == null ? "DEALLOCATE ALL" : "DEALLOCATE");
       }
-      case Control control -> complete(control(control));
+      case Control control -> applyControl(control);
     };
   }
 
@@ -224,21 +277,64 @@ public final class Session {
   public void failTransaction() {
     timer = null;
     if (status == Status.IDLE) {
-      endTransaction(settingsAfterRollback);
+      endTransaction(false);
     } else {
       status = Status.FAILED;
       // After ROLLBACK TO, the transaction goes on at its snapshot.
       if (savepoints.isEmpty()) {
+        writes.truncate(0);
         releasePin();
       }
     }
   }
 
+  /** Returns whether {@link #commitImplicitWrites} must precede the end of the transaction. */
+  public boolean hasImplicitWrites() {
+    return status == Status.IDLE && writes.size() > 0;
+  }
+
+  /** Returns the warnings, in a future that completes on the executor. */
+  public CompletableFuture<List<String>> commitImplicitWrites() {
+    checkState(hasImplicitWrites(), "status=%s, or the transaction has no writes", status);
+    return commitTransaction().thenApply(Result::warnings);
+  }
+
   public void endImplicitTransaction() {
+    checkState(!hasImplicitWrites(), "the transaction has uncommitted writes");
     timer = null;
     if (status == Status.IDLE) {
-      endTransaction(settingsAfterCommit);
+      endTransaction(true);
     }
+  }
+
+  /** Returns the columns of a cursor, or none if it does not exist. */
+  public List<ResultColumn> listCursorColumns(String name) {
+    Cursor cursor = cursors.findCursor(name);
+    return cursor == null ? List.of() : cursor.columns;
+  }
+
+  public boolean isBinaryCursor(String name) {
+    Cursor cursor = cursors.findCursor(name);
+    return cursor != null && cursor.declaration.isBinary();
+  }
+
+  public void closeCursor(String name) {
+    cursors.closeCursor(name);
+  }
+
+  /** Returns the context of a COPY FROM STDIN's input, which {@link #copyRows} closes. */
+  public RequestContext startCopy() {
+    checkNotFailed();
+    checkWritable(Permission.WRITE_EVENTS);
+    return service.createContext(MemoryPool.WRITES, owner);
+  }
+
+  /** Completes a COPY FROM STDIN. {@code source} runs on another thread. */
+  public CompletableFuture<Result> copyRows(
+      Prepared prepared, Consumer<EventEncoder> source, RequestContext context) {
+    timer = null;
+    EventTarget target = ((Statement.CopyPlan) prepared.statement).target();
+    return addEvents("COPY ", target, getZone(), source, context);
   }
 
   /** Returns how often {@link #maintain} must be called. */
@@ -261,11 +357,165 @@ public final class Session {
 
   public void close() {
     cancelStatement();
-    endTransaction(defaults);
+    endTransaction(false);
+    cursors.closeFrom(0);
+  }
+
+  private void checkNotFailed() {
+    if (status == Status.FAILED) {
+      throw SqlState.IN_FAILED_TRANSACTION.createError(
+          "a statement of this transaction has failed; send ROLLBACK");
+    }
+  }
+
+  private void checkWritable(Permission permission) {
+    caller.checkPermission(permission);
+    if (settings.isReadOnly()) {
+      throw SqlState.READ_ONLY_TRANSACTION.createError("a read-only transaction cannot write");
+    }
+  }
+
+  private CompletableFuture<Result> declareCursor(
+      Statement.ToCursor declaration,
+      Prepared prepared,
+      List<@Nullable Object> parameters,
+      SessionZone parseZone) {
+    long sequenceNumber = cursors.reserveNumber(declaration.name());
+    List<ResultColumn> columns = prepared.getQueryColumns();
+    Function<boolean[], CompletableFuture<Result>> query =
+        formats -> select(prepared, parameters, formats, parseZone);
+    return query
+        .apply(Cursor.createFormats(declaration, columns.size()))
+        .thenCompose(
+            result -> {
+              cursors.addCursor(
+                  new Cursor(declaration, columns, sequenceNumber, getZone(), result, query));
+              return complete("DECLARE CURSOR");
+            });
+  }
+
+  private CompletableFuture<Result> insertValues(
+      InsertPlan plan, Prepared prepared, List<@Nullable Object> values, SessionZone parseZone) {
+    checkWritable(Permission.WRITE_EVENTS);
+    Settings current = settings;
+    long timeMillis = getTransactionTimeMillis();
+    return addEvents(
+        INSERT_TAG,
+        plan.target(),
+        parseZone,
+        encoder -> {
+          List<@Nullable Object> parameters =
+              InsertPlan.decodeParameters(prepared.parameterTypes(), values, current.zone());
+          plan.encodeRows(new Frame(caller, parameters, timeMillis, current, parseZone), encoder);
+        },
+        service.createContext(MemoryPool.WRITES, owner));
+  }
+
+  private CompletableFuture<Result> insertQueryRows(
+      EventTarget target, Prepared prepared, List<@Nullable Object> values, SessionZone parseZone) {
+    checkWritable(Permission.WRITE_EVENTS);
+    if (!settings.getValue(Setting.EXTRA_FLOAT_DIGITS).matches("[1-3]")) {
+      throw SqlException.unsupported("this INSERT with extra_float_digits below 1, which rounds,");
+    }
+    return select(prepared, values, new boolean[0], parseZone)
+        .thenCompose(
+            result ->
+                addEvents(
+                        INSERT_TAG,
+                        target,
+                        parseZone,
+                        encoder -> encoder.addRows(prepared.getQueryColumns(), result.rows()),
+                        service.createContext(MemoryPool.WRITES, owner))
+                    .whenComplete((_, _) -> result.release()));
+  }
+
+  /** Adds the rows of a statement to the transaction, and closes {@code context}. */
+  private CompletableFuture<Result> addEvents(
+      String tagPrefix,
+      EventTarget target,
+      SessionZone literalZone,
+      Consumer<EventEncoder> source,
+      RequestContext context) {
+    SqlRequest request = startStep(literalZone);
+    timer = null;
+    SessionZone zone = getZone();
+    CompletableFuture<PendingWrites.Events> encoding =
+        service
+            .loadOffsets(request, context)
+            .thenCompose(_ -> service.getWriteService().encodeEvents(target, zone, source, context))
+            .whenCompleteAsync((_, _) -> {}, executor);
+    return superviseStep(encoding, request.timer())
+        .whenComplete((_, _) -> context.close())
+        .thenCompose(
+            events -> {
+              if (events.rowCount() > 0) {
+                writes.addWrite(events);
+              }
+              return complete(tagPrefix + events.rowCount());
+            });
+  }
+
+  /** A commit that fails ends the transaction too. Once it is proposed, nothing cancels it. */
+  private CompletableFuture<Result> commitTransaction() {
+    List<PendingWrites.Write> pending = writes.copyWrites();
+    if (pending.isEmpty()) {
+      endTransaction(true);
+      return complete("COMMIT");
+    }
+    WriteService writer = service.getWriteService();
+    if (pending.getFirst() instanceof PendingWrites.Events) {
+      RequestContext context = service.createContext(MemoryPool.WRITES, owner);
+      return writer
+          .commitEvents(caller, pending, context)
+          .whenCompleteAsync(
+              (_, failure) -> {
+                context.close();
+                endTransaction(failure == null);
+              },
+              executor)
+          .thenApply(snapshotId -> recordCommit(snapshotId, List.of()));
+    }
+    return writer
+        .changeSchema(caller, pending)
+        .whenCompleteAsync((_, failure) -> endTransaction(failure == null), executor)
+        .thenCompose(this::waitForViews);
+  }
+
+  /** A cancellation ends only the wait, so it is a warning. */
+  private CompletableFuture<Result> waitForViews(WritePath.SchemaChange change) {
+    SqlRequest request = startStep(getZone());
+    timer = null;
+    return superviseStep(
+            service.getWriteService().waitForViews(change.version(), executor), request.timer())
+        .thenApply(snapshotId -> recordCommit(snapshotId, change.warnings()))
+        .exceptionally(
+            failure -> {
+              SqlException error = SqlException.from(failure);
+              if (error.state() != SqlState.QUERY_CANCELED) {
+                throw error;
+              }
+              List<String> warnings = new ArrayList<>(change.warnings());
+              warnings.add("the schema has changed, and its views are still being built");
+              return new Result("COMMIT", NO_ROWS, warnings);
+            });
+  }
+
+  private Result recordCommit(long snapshotId, List<String> warnings) {
+    lastSnapshotId = snapshotId;
+    highestSnapshotId = Math.max(highestSnapshotId, snapshotId);
+    return new Result("COMMIT", NO_ROWS, warnings);
+  }
+
+  /** Returns the value of {@code now()}, which a transaction's first use fixes. */
+  private long getTransactionTimeMillis() {
+    if (transactionTimeMillis == 0) {
+      transactionTimeMillis = service.environment().currentTimeMillis();
+    }
+    return transactionTimeMillis;
   }
 
   private static CompletableFuture<Result> complete(String command) {
-    return completedFuture(new Result(command, NO_ROWS));
+    return completedFuture(Result.ofCommand(command));
   }
 
   private CompletableFuture<Result> select(
@@ -273,9 +523,6 @@ public final class Session {
       List<@Nullable Object> parameters,
       boolean[] isBinary,
       SessionZone literalZone) {
-    if (pin == null) {
-      transactionTimeMillis = service.environment().currentTimeMillis();
-    }
     SqlRequest request = startStep(literalZone);
     timer = null;
     RequestContext context = service.createContext(RequestOwners.selectQueryPool(caller), owner);
@@ -288,7 +535,7 @@ public final class Session {
               prepared,
               parameters,
               isBinary,
-              transactionTimeMillis,
+              getTransactionTimeMillis(),
               context,
               snapshotId -> {
                 // A slow first SELECT must not let the transaction's snapshot expire.
@@ -315,7 +562,8 @@ public final class Session {
     stepCount++;
     timer = timer == null ? service.startTimer(caller) : timer;
     timer.resume();
-    return new SqlRequest(caller, getReadOptions(), executor, timer, settings, literalZone);
+    return new SqlRequest(
+        caller, getReadOptions(), executor, timer, settings, literalZone, writes.size() > 0);
   }
 
   /** Lets statement_timeout and a cancel request end {@code step}. */
@@ -367,6 +615,9 @@ public final class Session {
   }
 
   private void holdSnapshot(long snapshotId) {
+    if (!caller.hasPermission(Permission.PIN)) {
+      return; // A writer reads no view.
+    }
     // Only the first read of a transaction can select another snapshot, when it is repeated.
     pin =
         SnapshotPin.movePin(
@@ -385,7 +636,11 @@ public final class Session {
     return Math.max(requestedMinSnapshotId, highestSnapshotId);
   }
 
-  private String showSetting(Setting setting) {
+  private String showSetting(String name) {
+    if (InertSettings.contains(Ascii.toLowerCase(name))) {
+      return settings.getInertValue(Ascii.toLowerCase(name));
+    }
+    Setting setting = Setting.getByName(name);
     return switch (setting) {
       case SNAPSHOT_ID -> lastSnapshotId < 0 ? "" : Long.toString(lastSnapshotId);
       case MIN_SNAPSHOT -> Long.toString(getMinSnapshotId());
@@ -411,13 +666,19 @@ public final class Session {
       assignments =
           assignments
               .thenCompose(_ -> assignSetting(name, value, isLocal))
-              .thenRun(() -> results.add(showSetting(Setting.getByName(name))));
+              .thenRun(() -> results.add(showSetting(name)));
     }
     return assignments.thenApply(_ -> createRowResult("SELECT", results));
   }
 
   /** Resets the setting if {@code text} is null. Only a time zone may wait, for an engine. */
   private CompletableFuture<?> assignSetting(String name, @Nullable String text, boolean isLocal) {
+    String lowerCaseName = Ascii.toLowerCase(name);
+    if (InertSettings.contains(lowerCaseName)) {
+      String value = text == null ? null : Setting.normalizeValue(name, SettingSyntax.TEXT, text);
+      changeSettings(name, isLocal, base -> base.assignInertValue(lowerCaseName, value, defaults));
+      return completedFuture(name);
+    }
     Setting setting = Setting.getByName(name);
     String value = text == null ? null : setting.normalizeValue(text);
     if (setting == Setting.MIN_SNAPSHOT) {
@@ -435,7 +696,8 @@ public final class Session {
       return superviseStep(service.resolveZone(request, value), request.timer())
           .thenAccept(zone -> changeSettings(name, isLocal, base -> base.assignZone(zone)));
     } else {
-      changeSettings(name, isLocal, base -> base.assignValue(setting, value));
+      changeSettings(
+          name, isLocal || setting == Setting.READ_ONLY, base -> base.assignValue(setting, value));
     }
     return completedFuture(setting);
   }
@@ -480,26 +742,24 @@ public final class Session {
     releasePin();
   }
 
-  private String control(Control control) {
+  private CompletableFuture<Result> applyControl(Control control) {
     return switch (control) {
-      case BEGIN -> {
-        status = Status.OPEN;
-        yield "BEGIN";
-      }
       case COMMIT, ROLLBACK -> {
-        boolean commits = control == Control.COMMIT && status != Status.FAILED;
-        endTransaction(commits ? settingsAfterCommit : settingsAfterRollback);
-        yield commits ? "COMMIT" : "ROLLBACK";
+        if (control == Control.COMMIT && status != Status.FAILED) {
+          yield commitTransaction();
+        }
+        endTransaction(false);
+        yield complete("ROLLBACK");
       }
-      case SET_TRANSACTION -> "SET";
       case RESET_ALL -> {
         resetSettings("RESET ALL");
-        yield "RESET";
+        yield complete("RESET");
       }
       case DISCARD_ALL -> {
         resetSettings("DISCARD ALL");
         listener.deallocate(null);
-        yield "DISCARD ALL";
+        cursors.closeFrom(0);
+        yield complete("DISCARD ALL");
       }
     };
   }
@@ -511,7 +771,9 @@ public final class Session {
         throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
             "a transaction can have " + MAX_SAVEPOINT_COUNT + " savepoints; release some");
       }
-      savepoints.add(new SavedState(name, settings, settingsAfterCommit));
+      savepoints.add(
+          new SavedState(
+              name, settings, settingsAfterCommit, writes.size(), cursors.getNextSequenceNumber()));
       return statement.command();
     }
     int index = Lists.transform(savepoints, SavedState::name).lastIndexOf(name);
@@ -523,6 +785,8 @@ public final class Session {
     if (isRollback) {
       replaceSettings("ROLLBACK TO " + name, savepoints.get(index).settings());
       settingsAfterCommit = savepoints.get(index).settingsAfterCommit();
+      writes.truncate(savepoints.get(index).writeCount());
+      cursors.closeFrom(savepoints.get(index).nextCursorNumber());
       status = Status.OPEN;
     }
     savepoints.subList(isRollback ? index + 1 : index, savepoints.size()).clear();
@@ -535,7 +799,11 @@ public final class Session {
     requestedMinSnapshotId = 0;
   }
 
-  private void endTransaction(Settings remaining) {
+  private void endTransaction(boolean isCommit) {
+    Settings remaining = isCommit ? settingsAfterCommit : settingsAfterRollback;
+    transactionTimeMillis = 0;
+    writes.truncate(0);
+    cursors.handleTransactionEnd(isCommit);
     status = Status.IDLE;
     savepoints.clear();
     settings = remaining;

@@ -9,11 +9,12 @@ import io.snaproll.sql.error.SqlState;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The table of settings that the start-up message, SET, set_config, SHOW and RESET share. A setting
  * is followed, or cannot change a result, or admits only the value that the node implements. Any
- * other name is refused.
+ * other name is refused, unless it is one of the {@link InertSettings}.
  */
 enum Setting {
   // Followed.
@@ -32,12 +33,19 @@ enum Setting {
       Recipient.ENGINE),
   BYTEA_OUTPUT(
       "bytea_output", "hex", SettingSyntax.createChoice("hex", "escape"), Recipient.ENGINE),
-  /** With any of these, a floating-point number has its shortest exact text. */
+  /** Only the engine has floating-point numbers. */
   EXTRA_FLOAT_DIGITS(
-      "extra_float_digits", "1", SettingSyntax.createChoice("1", "2", "3"), Recipient.ENGINE),
+      "extra_float_digits",
+      "1",
+      SettingSyntax.createPattern("-(1[0-5]|\\d)|[0-3]", "-15 to 3"),
+      Recipient.ENGINE),
+  /** Lasts for one transaction, and is otherwise {@link #DEFAULT_READ_ONLY}. */
+  READ_ONLY("transaction_read_only", "off", SettingSyntax.BOOLEAN),
+  DEFAULT_READ_ONLY(
+      "default_transaction_read_only", "off", SettingSyntax.BOOLEAN, Recipient.CLIENT),
   APPLICATION_NAME("application_name", "", SettingSyntax.TEXT, Recipient.CLIENT, Recipient.ENGINE),
 
-  // No value changes a result: a session gets no notices and takes no locks.
+  // No value changes a result: a session takes no locks.
   CLIENT_MIN_MESSAGES(
       "client_min_messages",
       "notice",
@@ -48,19 +56,32 @@ enum Setting {
   IDLE_IN_TRANSACTION_TIMEOUT("idle_in_transaction_session_timeout", "0", SettingSyntax.DURATION),
   IDLE_SESSION_TIMEOUT("idle_session_timeout", "0", SettingSyntax.DURATION),
   JIT("jit", "off", SettingSyntax.BOOLEAN),
+  /** The views are found whatever it lists, and PostgreSQL skips a schema that does not exist. */
+  SEARCH_PATH(
+      "search_path",
+      Catalog.VIEW_SCHEMA,
+      SettingSyntax.createPattern(
+          "(?!.*(information_schema|pg_(?!catalog|temp)))[^\\x00]*",
+          "no system schema but pg_catalog"),
+      Recipient.CLIENT),
 
-  // One snapshot without writes satisfies every isolation level and access mode.
+  // A transaction reads one snapshot, and its events conflict with no others.
   ISOLATION("transaction_isolation", "repeatable read", Patterns.ISOLATION_LEVEL),
   DEFAULT_ISOLATION("default_transaction_isolation", "repeatable read", Patterns.ISOLATION_LEVEL),
-  READ_ONLY("transaction_read_only", "on", Patterns.BOOLEAN),
-  DEFAULT_READ_ONLY("default_transaction_read_only", "on", Patterns.BOOLEAN, Recipient.CLIENT),
 
   // One value, in several spellings. With SQL_ASCII, PostgreSQL also sends its own encoding.
   CLIENT_ENCODING("client_encoding", "UTF8", "'?(utf[-_]?8|unicode|sql_ascii)'?", Recipient.CLIENT),
   DATE_STYLE("DateStyle", "ISO, MDY", "(iso|mdy|us)(, *(iso|mdy|us))?", Recipient.CLIENT),
   STANDARD_STRINGS("standard_conforming_strings", "on", "on|true|yes|1", Recipient.CLIENT),
-  SEARCH_PATH(
-      "search_path", Catalog.VIEW_SCHEMA, "(\"?\\$user\"?, *)?\"?public\"?", Recipient.CLIENT),
+  BACKSLASH_QUOTE("backslash_quote", "safe_encoding", "safe_encoding|on"),
+  ARRAY_NULLS("array_nulls", "on", "on|true|yes|1"),
+  TRANSFORM_NULL_EQUALS("transform_null_equals", "off", "off|false|no|0"),
+  QUOTE_ALL_IDENTIFIERS("quote_all_identifiers", "off", "off|false|no|0"),
+  XML_OPTION("xmloption", "content", "content"),
+  MESSAGE_LOCALE("lc_messages", "C", ".*"),
+  MONETARY_LOCALE("lc_monetary", "C", "c|posix"),
+  NUMERIC_LOCALE("lc_numeric", "C", "c|posix"),
+  TIME_LOCALE("lc_time", "C", "c|posix"),
   TRANSACTION_TIMEOUT("transaction_timeout", "0", "0"),
   ROLE("role", "none", "none"),
   REPLICATION("replication", "off", "off|false|no|0"),
@@ -85,7 +106,6 @@ enum Setting {
 
   private static final class Patterns {
     static final String ISOLATION_LEVEL = "serializable|repeatable read|read (un)?committed";
-    static final String BOOLEAN = "on|off|true|false|yes|no|1|0";
   }
 
   private static final int MAX_VALUE_LENGTH = 256;
@@ -116,21 +136,16 @@ enum Setting {
     this(sqlName, value, SettingSyntax.createConstant(value, pattern), recipients);
   }
 
+  static @Nullable Setting findByName(String name) {
+    return SETTINGS_BY_LOWER_CASE_NAME.get(Ascii.toLowerCase(name));
+  }
+
   static Setting getByName(String name) {
-    Setting setting = SETTINGS_BY_LOWER_CASE_NAME.get(Ascii.toLowerCase(name));
+    Setting setting = findByName(name);
     if (setting == null) {
       throw SqlException.unsupported("setting " + name);
     }
     return setting;
-  }
-
-  /** Returns {@code name} in the case in which SHOW labels its column. */
-  static String formatLabel(String name) {
-    Setting setting = SETTINGS_BY_LOWER_CASE_NAME.get(name);
-    if (setting == null) {
-      throw SqlState.UNDEFINED_OBJECT.createError("setting " + name + " does not exist");
-    }
-    return setting.sqlName;
   }
 
   boolean isReported() {
@@ -143,6 +158,10 @@ enum Setting {
 
   /** Returns {@code value} as SHOW prints it, or throws its refusal. */
   String normalizeValue(String value) {
+    return normalizeValue(sqlName, syntax, value);
+  }
+
+  static String normalizeValue(String sqlName, SettingSyntax syntax, String value) {
     try {
       if (value.length() > MAX_VALUE_LENGTH) {
         throw new IllegalArgumentException("expected at most " + MAX_VALUE_LENGTH + " characters");

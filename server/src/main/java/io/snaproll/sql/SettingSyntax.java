@@ -57,6 +57,14 @@ interface SettingSyntax {
     };
   }
 
+  static SettingSyntax createPattern(String pattern, String description) {
+    Pattern spellings = Pattern.compile(pattern, Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+    return value -> {
+      checkValue(spellings.matcher(value).matches(), "expected " + description);
+      return value;
+    };
+  }
+
   static SettingSyntax createConstant(String constant, String lowerCasePattern) {
     Pattern spellings = Pattern.compile(lowerCasePattern);
     return value -> {

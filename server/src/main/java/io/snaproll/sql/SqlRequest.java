@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
  * @param options choose the schema too
  * @param executor single-threaded; the statement's futures complete on it
  * @param literalZone the session's zone at Parse, in which PostgreSQL reads a statement's literals
+ * @param hasUncommittedWrites whether its transaction has written, so that no view may be read
  */
 public record SqlRequest(
     Caller caller,
@@ -18,9 +19,10 @@ public record SqlRequest(
     Executor executor,
     StatementTimer timer,
     Settings settings,
-    SessionZone literalZone) {
+    SessionZone literalZone,
+    boolean hasUncommittedWrites) {
   /** Creates a request outside a session, which has the default settings. */
   public SqlRequest(Caller caller, ReadOptions options, Executor executor, StatementTimer timer) {
-    this(caller, options, executor, timer, Settings.DEFAULT, SessionZone.UTC);
+    this(caller, options, executor, timer, Settings.DEFAULT, SessionZone.UTC, false);
   }
 }

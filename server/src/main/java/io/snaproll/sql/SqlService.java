@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import io.snaproll.access.AccessRole;
 import io.snaproll.access.Caller;
@@ -52,6 +51,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +65,7 @@ public final class SqlService {
   private static final int ANALYST_ENGINE_COUNT = 4;
   private static final int SELLER_ENGINE_COUNT = 2;
   private static final int MAX_STATEMENT_LENGTH = 64 * 1024;
+  private static final Pattern INSERT = Pattern.compile("\\s*+insert\\s", Pattern.CASE_INSENSITIVE);
   private static final int MAX_STATEMENT_COUNT = 256;
   private static final int CACHE_HEAP_DIVISOR = 128;
   private static final int TAGGED_CACHE_HEAP_DIVISOR = 512;
@@ -88,12 +89,13 @@ public final class SqlService {
   private final FairExecutor parseExecutor;
   private final EnginePool analystEngines;
 
-  /** No process that has had an analyst's rows runs a seller's SQL. */
+  /** No process that has had an analyst's rows runs a seller's or a writer's SQL. */
   private final EnginePool sellerEngines;
 
   private final SessionZones zones = new SessionZones();
   private final MemoryAccount memory;
   private final SchemaRetry schemaRetry;
+  private final WriteService writeService;
   private final Cache<Schema, PlanCache> taggedPlanCaches =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -103,12 +105,16 @@ public final class SqlService {
   private volatile PlanCache planCache;
 
   /** {@code serveSupplier} throws the refusal while the node cannot answer queries. */
-  public SqlService(Cluster cluster, Supplier<ServeService> serveSupplier) {
-    this(cluster, serveSupplier, cluster.memory());
+  public SqlService(Cluster cluster, Supplier<ServeService> serveSupplier, WritePath writePath) {
+    this(cluster, serveSupplier, writePath, cluster.memory());
   }
 
   /** Sessions reserve from {@code memory}. */
-  public SqlService(Cluster cluster, Supplier<ServeService> serveSupplier, MemoryAccount memory) {
+  public SqlService(
+      Cluster cluster,
+      Supplier<ServeService> serveSupplier,
+      WritePath writePath,
+      MemoryAccount memory) {
     this.memory = memory;
     environment = cluster.environment();
     lake = cluster.lake();
@@ -118,13 +124,13 @@ public final class SqlService {
     grantLease = cluster.grantLease();
     this.serveSupplier = serveSupplier;
     schemaRetry = new SchemaRetry(cluster.log(), cluster.lake().catalog());
-    Environment environment = cluster.environment();
     analystEngines = new EnginePool(environment, "sql-engine", ANALYST_ENGINE_COUNT);
     sellerEngines = new EnginePool(environment, "seller-sql-engine", SELLER_ENGINE_COUNT);
     int threadCount = 2 * environment.processorCount();
     parseExecutor =
         new FairExecutor(
             environment, environment.createExecutor("sql-parse", threadCount), threadCount);
+    writeService = new WriteService(writePath, lake.catalog(), environment, parseExecutor);
     planCache = createPlanCache(cluster.lake().schema(), CACHE_HEAP_DIVISOR);
   }
 
@@ -147,7 +153,8 @@ public final class SqlService {
    */
   public CompletableFuture<List<Prepared>> prepare(
       SqlRequest request, String text, List<ParameterType> declaredTypes) {
-    if (text.length() > MAX_STATEMENT_LENGTH) {
+    // Clients put a thousand rows in an INSERT, which only the size of a message limits.
+    if (text.length() > MAX_STATEMENT_LENGTH && !INSERT.matcher(text).lookingAt()) {
       throw SqlState.STATEMENT_TOO_COMPLEX.createError(
           "the SQL has %d characters; the limit is %d"
               .formatted(text.length(), MAX_STATEMENT_LENGTH));
@@ -208,7 +215,6 @@ public final class SqlService {
       long timeMillis,
       RequestContext context,
       LongConsumer snapshotListener) {
-    request.caller().checkPermission(Permission.QUERY);
     Frame frame =
         new Frame(
             request.caller(), parameters, timeMillis, request.settings(), request.literalZone());
@@ -267,8 +273,16 @@ public final class SqlService {
     return result;
   }
 
-  private CompletableFuture<SessionZone> loadOffsets(SqlRequest request, RequestContext context) {
+  WriteService getWriteService() {
+    return writeService;
+  }
+
+  /** Loads those of the request's zones that need it. */
+  CompletableFuture<SessionZone> loadOffsets(SqlRequest request, RequestContext context) {
     SessionZone zone = request.settings().zone();
+    if (!zone.needsOffsets() && !request.literalZone().needsOffsets()) {
+      return completedFuture(zone);
+    }
     return selectEngines(request.caller())
         .submit(
             context,
@@ -305,17 +319,11 @@ public final class SqlService {
     Plan plan = prepared.plan;
     try {
       return plan == null
+              || prepared.findDestination() instanceof Statement.ToExplain
               || Iterables.any(frame.parameters, EncodedValue.class::isInstance)
               || (plan.pushdown() != null && !plan.pushdown().canRun(frame))
           ? null
-          : selectTile(
-              plan,
-              frame,
-              isBinary,
-              request.options(),
-              request.executor(),
-              context,
-              snapshotListener);
+          : selectTile(request, plan, frame, isBinary, context, snapshotListener);
     } catch (SqlException e) {
       if (exceedsTileLimit(e)) {
         return null;
@@ -364,13 +372,14 @@ public final class SqlService {
   }
 
   private CompletableFuture<Result> selectTile(
+      SqlRequest request,
       Plan plan,
       Frame frame,
       boolean[] isBinary,
-      ReadOptions options,
-      Executor executor,
       RequestContext context,
       LongConsumer snapshotListener) {
+    ReadOptions options = request.options();
+    Executor executor = request.executor();
     long startRow = Plan.evaluateCount(plan.offset(), 0, frame);
     long endRow =
         LongMath.saturatedAdd(startRow, Plan.evaluateCount(plan.limit(), Long.MAX_VALUE, frame));
@@ -381,10 +390,7 @@ public final class SqlService {
             ? List.of()
             : List.of(
                 pushdown
-                    .buildQuery(
-                        startQuery(frame.caller, pushdown.relation().view(), options),
-                        frame,
-                        endRow)
+                    .buildQuery(startQuery(request, pushdown.relation().view()), frame, endRow)
                     .keepRows());
     return resumeOn(executor, serve.read(queries, options, executor, context, snapshotListener))
         .thenCompose(
@@ -427,7 +433,7 @@ public final class SqlService {
 
       @Override
       public QueryBuilder startQuery(View view) {
-        return SqlService.this.startQuery(request.caller(), view, request.options());
+        return SqlService.this.startQuery(request, view);
       }
 
       @Override
@@ -444,8 +450,16 @@ public final class SqlService {
     };
   }
 
-  private QueryBuilder startQuery(Caller caller, View view, ReadOptions options) {
-    QueryBuilder builder = serveSupplier.get().startQuery(caller, findSchema(options), view.name());
+  private QueryBuilder startQuery(SqlRequest request, View view) {
+    if (request.hasUncommittedWrites()) {
+      throw SqlState.ACTIVE_TRANSACTION.createError(
+          "view %s would not show what this transaction has written; send COMMIT first"
+              .formatted(view));
+    }
+    QueryBuilder builder =
+        serveSupplier
+            .get()
+            .startQuery(request.caller(), findSchema(request.options()), view.name());
     checkSameView(view, builder.view());
     return builder;
   }
@@ -503,7 +517,7 @@ public final class SqlService {
       SqlRequest request, String text, List<ParameterType> declaredTypes, RequestContext context) {
     PlanCache cache = getPlanCache(request.options());
     PlanCache.Key key = new PlanCache.Key(cache.getCatalog(request.caller()), text, declaredTypes);
-    List<Prepared> statements = tryPrepareWithoutEngine(key, context);
+    List<Prepared> statements = tryPrepareWithoutEngine(request.caller(), key, context);
     CompletableFuture<List<Prepared>> preparation =
         statements != null
             ? completedFuture(statements)
@@ -522,7 +536,7 @@ public final class SqlService {
 
   /** Returns null if the text is one query that an engine must describe. */
   private static @Nullable List<Prepared> tryPrepareWithoutEngine(
-      PlanCache.Key key, RequestContext context) {
+      Caller caller, PlanCache.Key key, RequestContext context) {
     try (RequestContext parsing = context.createChild()) {
       parsing.reserve(SqlMemory.estimateParseBytes(key.text()));
       List<Statement> statements = StatementParser.parseScript(key.text());
@@ -533,6 +547,10 @@ public final class SqlService {
       }
       List<Prepared> results = new ArrayList<>();
       for (Statement statement : statements) {
+        if (statement instanceof Statement.Insert || statement instanceof Statement.CopyIn) {
+          // A refusal names the tables.
+          caller.checkPermission(Permission.WRITE_EVENTS);
+        }
         Prepared prepared =
             Prepared.tryCreate(
                 statement,
@@ -552,7 +570,11 @@ public final class SqlService {
       PostgresEngine engine, PlanCache.Key key, Settings settings, RequestContext context)
       throws IOException {
     context.reserve(SqlMemory.estimateParseBytes(key.text()));
-    Statement.Read read = (Statement.Read) StatementParser.parseScript(key.text()).getFirst();
+    Statement statement = StatementParser.parseScript(key.text()).getFirst();
+    if (statement instanceof Statement.Insert insert) {
+      return describeInsert(engine, insert, key, settings, context);
+    }
+    Statement.Read read = (Statement.Read) statement;
     EngineConnection connection = engine.connect(key.catalog().getEngineSql(read.query()));
     EngineStatement parsed;
     try {
@@ -570,16 +592,43 @@ public final class SqlService {
       }
       return tile;
     }
+    Prepared tile =
+        read.destination() instanceof Statement.ToExplain
+            ? Prepared.tryCreateTile(read, key.catalog(), key.declaredTypes(), false)
+            : null;
     return new Prepared(
         read,
         key.catalog(),
+        tile == null ? null : tile.plan,
+        parsed.listParameterTypes(),
+        parsed.columns());
+  }
+
+  private static Prepared describeInsert(
+      PostgresEngine engine,
+      Statement.Insert insert,
+      PlanCache.Key key,
+      Settings settings,
+      RequestContext context)
+      throws IOException {
+    Catalog catalog = key.catalog();
+    List<ParameterType> types = new ArrayList<>(key.declaredTypes());
+    InsertPlan.assignParameterTypes(insert, catalog.schema(), types);
+    EngineConnection connection = engine.connect(catalog.getEngineSql(insert.query()));
+    EngineStatement parsed =
+        EngineStatement.describe(connection, insert.query(), catalog, types, settings, context);
+    EventTarget target =
+        EventTarget.resolve(insert.name(), catalog.schema(), parsed.columns().size());
+    return new Prepared(
+        new Statement.Read(insert.query(), null, new Statement.ToTable(target)),
+        catalog,
         null,
-        Lists.transform(parsed.description().parameterOids(), ParameterType::ofEncoded),
+        parsed.listParameterTypes(),
         parsed.columns());
   }
 
   private EnginePool selectEngines(Caller caller) {
-    return caller.role() == AccessRole.SELLER ? sellerEngines : analystEngines;
+    return caller.hasPermission(Permission.READ_ROWS) ? analystEngines : sellerEngines;
   }
 
   private static void limitTime(RequestContext context, long timeoutMillis) {

@@ -7,11 +7,63 @@ import org.jspecify.annotations.Nullable;
 /** A parsed statement. */
 sealed interface Statement {
   /**
-   * A query, or COPY of one TO STDOUT with {@code copyOptions}.
+   * A query, and where its rows go.
    *
    * @param tile null unless the query has the syntax of a tile
    */
-  record Read(String query, @Nullable Select tile, @Nullable String copyOptions)
+  record Read(String query, @Nullable Select tile, Destination destination) implements Statement {}
+
+  /** The receiver of a query's rows. */
+  sealed interface Destination {}
+
+  record ToClient() implements Destination {}
+
+  /** COPY TO STDOUT. */
+  record ToCopy(String options) implements Destination {}
+
+  /**
+   * EXPLAIN, which {@code prefix} spells with its options.
+   *
+   * @param format in lower case
+   */
+  record ToExplain(String prefix, String format, boolean analyzes) implements Destination {}
+
+  /** DECLARE. */
+  record ToCursor(String name, boolean isBinary, boolean isHeld) implements Destination {}
+
+  /** An INSERT whose rows are not an {@link InsertPlan}. */
+  record ToTable(EventTarget target) implements Destination {}
+
+  /** A table and its columns, as a statement spells them; {@code columns} may be empty. */
+  record TableName(String table, List<String> columns) {}
+
+  /** {@code rows} is empty unless {@code query} is a VALUES list with the syntax of a tile. */
+  record Insert(TableName name, List<List<Expression>> rows, String query) implements Statement {}
+
+  record InsertValues(InsertPlan plan) implements Statement {}
+
+  /** COPY FROM STDIN. Once it is prepared, it is a {@link CopyPlan}. */
+  record CopyIn(TableName name, CopyOptions options) implements Statement {}
+
+  record CopyPlan(EventTarget target, CopyOptions options) implements Statement {}
+
+  /** A statement of the schema's language. */
+  record Define(String command, String ddl) implements Statement {}
+
+  /** FETCH, or MOVE. */
+  record Fetch(String cursorName, Cursor.Direction direction, long count, boolean isMove)
+      implements Statement {}
+
+  /** Closes a cursor, or all if {@code name} is null. */
+  record CloseCursor(@Nullable String name) implements Statement {}
+
+  /**
+   * BEGIN, SET TRANSACTION or SET SESSION CHARACTERISTICS. One snapshot satisfies every isolation
+   * level, so only the access mode is kept.
+   *
+   * @param setting the one that gets {@code isReadOnly}, unless that is null
+   */
+  record SetMode(String command, Setting setting, @Nullable Boolean isReadOnly)
       implements Statement {}
 
   /** One of several statements, which is prepared when those before it have run. */
@@ -66,11 +118,8 @@ sealed interface Statement {
 
   /** A statement without operands. */
   enum Control implements Statement {
-    BEGIN,
     COMMIT,
     ROLLBACK,
-    /** Asks for transaction modes, which every transaction has already. */
-    SET_TRANSACTION,
     RESET_ALL,
     DISCARD_ALL
   }

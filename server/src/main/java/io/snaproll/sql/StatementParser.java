@@ -1,15 +1,12 @@
 package io.snaproll.sql;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
-import com.google.common.primitives.Longs;
 import io.snaproll.schema.ValueText;
 import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Name;
 import io.snaproll.schema.syntax.Expression.NullLiteral;
-import io.snaproll.schema.syntax.Expression.NumberLiteral;
 import io.snaproll.schema.syntax.Expression.StringLiteral;
 import io.snaproll.schema.syntax.ExpressionParser;
 import io.snaproll.schema.syntax.Lexer;
@@ -20,8 +17,6 @@ import io.snaproll.schema.syntax.Token;
 import io.snaproll.schema.syntax.Token.Kind;
 import io.snaproll.schema.syntax.TokenReader;
 import io.snaproll.sql.Statement.Control;
-import io.snaproll.sql.Statement.OrderItem;
-import io.snaproll.sql.Statement.SelectItem;
 import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
 import java.util.ArrayList;
@@ -35,21 +30,16 @@ final class StatementParser {
   private static final Set<String> UNSUPPORTED_COMMANDS =
       TokenReader.splitWords(
           """
-          alter analyze call checkpoint close cluster comment create declare delete do
-          drop execute explain fetch grant insert listen load lock merge move notify prepare refresh
-          reindex revoke truncate unlisten update vacuum\
+          analyze call checkpoint cluster comment delete do execute listen load lock merge notify
+          prepare reindex truncate unlisten update vacuum\
           """);
 
-  private static final Set<String> INTERVAL_UNITS =
-      TokenReader.splitWords("year month day hour minute second");
   private static final Set<String> CONFIG_ARGUMENT_TYPES =
       TokenReader.splitWords("text varchar bool boolean");
 
   /** These begin the forms of SET that need neither = nor TO. */
   private static final Set<String> SETTING_KEYWORDS =
       TokenReader.splitWords("time session role names schema");
-
-  private static final int MAX_NAME_BYTES = 63;
 
   static final int MAX_NODE_COUNT = 50_000;
   private static final int MAX_DEPTH = 100;
@@ -61,10 +51,26 @@ final class StatementParser {
   private StatementParser(StatementText text) {
     this.text = text;
     tokens = new TokenReader(text);
-    expressions = new ExpressionParser(tokens, MAX_DEPTH, MAX_NODE_COUNT);
+    expressions = createExpressionParser(tokens);
   }
 
-  private static String getSource(StatementText text) {
+  static ExpressionParser createExpressionParser(TokenReader tokens) {
+    return new ExpressionParser(tokens, MAX_DEPTH, MAX_NODE_COUNT);
+  }
+
+  /** Returns the tokens of {@code text} that {@code tokens} has not read, which are a query. */
+  static StatementText sliceQuery(StatementText text, TokenReader tokens) {
+    if (!isAtQuery(tokens)) {
+      throw tokens.createError("a query");
+    }
+    return text.slice(text.tokens().indexOf(tokens.peek()), text.tokens().size());
+  }
+
+  static boolean isAtQuery(TokenReader tokens) {
+    return Stream.of("select", "with", "values", "table", "(").anyMatch(tokens.peek()::is);
+  }
+
+  static String getSource(StatementText text) {
     return text.script().substring(text.tokens().getFirst().start(), text.tokens().getLast().end());
   }
 
@@ -89,15 +95,52 @@ final class StatementParser {
     if (setConfig != null) {
       return setConfig;
     }
-    if (Stream.of("select", "with", "values", "table", "(").anyMatch(tokens.peek()::is)) {
-      return new Statement.Read(getSource(text), tryParseTile(), null);
+    if (isAtQuery(tokens)) {
+      return parseQuery(new Statement.ToClient());
     }
     if (tokens.accept("copy")) {
       return parseCopy();
     }
+    if (tokens.accept("declare")) {
+      return parseQuery(CursorParser.parseDeclaration(tokens));
+    }
+    if (tokens.peek().is("explain") && !tokens.peek(1).is("materialized")) {
+      return parseExplain();
+    }
+    Statement write = WriteParser.tryParseWrite(text);
+    if (write != null) {
+      return write;
+    }
     Statement statement = parseSessionStatement();
     tokens.expectEnd();
     return statement;
+  }
+
+  private Statement parseQuery(Statement.Destination destination) {
+    StatementText query = sliceQuery(text, tokens);
+    return new Statement.Read(getSource(query), new TileParser(query).tryParseTile(), destination);
+  }
+
+  /** The engine checks the options. */
+  private Statement parseExplain() {
+    Token first = tokens.read();
+    String format = "text";
+    boolean analyzes = tokens.accept("analyze") || tokens.accept("analyse");
+    if (!tokens.accept("verbose") && !analyzes && tokens.peek().is("(")) {
+      TokenReader inner = new TokenReader(text.slice(1, text.tokens().size()));
+      inner.read();
+      boolean hasOptions = !isAtQuery(inner);
+      while (hasOptions && !tokens.isAtEnd() && !tokens.accept(")")) {
+        String word = tokens.read().text();
+        analyzes |= word.equals("analyze") || word.equals("analyse");
+        format = word.equals("format") ? tokens.peek().text() : format;
+      }
+    }
+    if (!tokens.isAtEnd() && !isAtQuery(tokens)) {
+      throw SqlException.unsupported("EXPLAIN of anything but a query or a materialized view");
+    }
+    return parseQuery(
+        new Statement.ToExplain(tokens.getSourceFrom(first).toString(), format, analyzes));
   }
 
   /** Any other use of set_config reaches the engine, which refuses it. */
@@ -122,7 +165,7 @@ final class StatementParser {
     Expression value = parseConfigArgument(",");
     Expression isLocal = parseConfigArgument(")");
     return new Statement.ConfigCall(
-        name, value, isLocal, requireNonNullElse(parseAlias(), "set_config"));
+        name, value, isLocal, requireNonNullElse(TileParser.parseAlias(tokens), "set_config"));
   }
 
   private Expression parseConfigArgument(String delimiter) {
@@ -142,33 +185,6 @@ final class StatementParser {
     return argument;
   }
 
-  private Statement.@Nullable Select tryParseTile() {
-    try {
-      tokens.expect("select");
-      Statement.Select select = parseSelect();
-      return tokens.isAtEnd() && isLexedLikePostgres(text.tokens()) ? select : null;
-    } catch (SyntaxException e) {
-      return null;
-    }
-  }
-
-  /** PostgreSQL shortens a long name, and drops the fields of an interval after its unit. */
-  private static boolean isLexedLikePostgres(List<Token> tokens) {
-    for (int i = 0; i < tokens.size(); i++) {
-      Token token = tokens.get(i);
-      if (token.isIdentifier() && token.text().getBytes(UTF_8).length > MAX_NAME_BYTES) {
-        return false;
-      }
-      if (i >= 2
-          && tokens.get(i - 2).is("interval")
-          && INTERVAL_UNITS.contains(token.text())
-          && Longs.tryParse(tokens.get(i - 1).text()) == null) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   private Statement parseCopy() {
     Token first = tokens.peek();
     String query;
@@ -179,23 +195,26 @@ final class StatementParser {
       }
       query = tokens.getSourceFrom(first).toString();
     } else {
-      do {
-        tokens.readName();
-      } while (tokens.accept("."));
+      Statement.TableName name = WriteParser.parseTableName(tokens);
       CharSequence view = tokens.getSourceFrom(first);
       CharSequence columns = "*";
       if (tokens.accept("(")) {
         Token firstColumn = tokens.peek();
-        tokens.readList(tokens::readName);
+        name = new Statement.TableName(name.table(), tokens.readList(tokens::readName));
         columns = tokens.getSourceFrom(firstColumn);
         tokens.expect(")");
+      }
+      if (tokens.acceptAll("from", "stdin")) {
+        Statement copy = new Statement.CopyIn(name, CopyOptions.parse(tokens));
+        tokens.expectEnd();
+        return copy;
       }
       query = "SELECT " + columns + " FROM " + view;
     }
     if (!tokens.acceptAll("to", "stdout")) {
-      throw SqlException.unsupported("COPY other than TO STDOUT");
+      throw SqlException.unsupported("COPY other than TO STDOUT or FROM STDIN");
     }
-    return new Statement.Read(query, null, tokens.getRemainingSql());
+    return new Statement.Read(query, null, new Statement.ToCopy(tokens.getRemainingSql()));
   }
 
   private Statement parseSavepoint(String command) {
@@ -210,15 +229,18 @@ final class StatementParser {
     if (tokens.accept("release")) {
       return parseSavepoint("RELEASE");
     }
-    if (tokens.acceptAll("close", "all")) {
-      return new Statement.Cleanup("CLOSE CURSOR ALL");
+    if (tokens.accept("close")) {
+      return new Statement.CloseCursor(tokens.accept("all") ? null : tokens.readName());
+    }
+    if (tokens.peek().is("fetch") || tokens.peek().is("move")) {
+      return CursorParser.parseFetch(tokens);
     }
     if (tokens.acceptAll("unlisten", "*")) {
       return new Statement.Cleanup("UNLISTEN");
     }
     if (tokens.accept("begin") || tokens.acceptAll("start", "transaction")) {
       skipTransactionWord();
-      return parseTransactionModes(Control.BEGIN);
+      return parseTransactionModes("BEGIN", Setting.READ_ONLY);
     }
     boolean isCommit = tokens.accept("commit") || tokens.accept("end");
     if (isCommit || tokens.accept("rollback") || tokens.accept("abort")) {
@@ -226,7 +248,7 @@ final class StatementParser {
       if (!isCommit && tokens.accept("to")) {
         return parseSavepoint("ROLLBACK");
       }
-      if (!tokens.isAtEnd()) {
+      if (!tokens.acceptAll("and", "no", "chain") && !tokens.isAtEnd()) {
         throw SqlException.unsupported("ending a transaction with CHAIN or PREPARED");
       }
       return isCommit ? Control.COMMIT : Control.ROLLBACK;
@@ -240,7 +262,7 @@ final class StatementParser {
           : new Statement.Assign("RESET", parseSettingName(), new NullLiteral(), false);
     }
     if (tokens.accept("show")) {
-      return new Statement.Show(parseSettingName());
+      return parseShow();
     }
     if (tokens.acceptAll("explain", "materialized", "view")) {
       return new Statement.Explain(tokens.readName());
@@ -257,6 +279,21 @@ final class StatementParser {
         : tokens.createError("SELECT");
   }
 
+  /** The engine knows the settings that the node does not follow. */
+  private Statement parseShow() {
+    String name = parseSettingName();
+    if (Setting.findByName(name) != null) {
+      return new Statement.Show(name);
+    }
+    String query =
+        name.equals("all")
+            ? "SELECT name, current_setting(name) AS setting, short_desc AS description FROM"
+                + " pg_settings"
+            : "SELECT current_setting('%s') AS \"%s\""
+                .formatted(name.replace("'", "''"), name.replace("\"", "\"\""));
+    return new Statement.Read(query, null, new Statement.ToClient());
+  }
+
   private Statement parseDiscard() {
     if (tokens.accept("all")) {
       return Control.DISCARD_ALL;
@@ -271,109 +308,41 @@ final class StatementParser {
     return new Statement.Cleanup("DISCARD SEQUENCES");
   }
 
-  private Statement.Select parseSelect() {
-    boolean isDistinct = !tokens.accept("all") && tokens.accept("distinct");
-
-    List<SelectItem> items = tokens.readList(this::parseSelectItem);
-    Statement.Source from = tokens.accept("from") ? parseSource() : null;
-    Expression where = parseClause("where");
-    List<Expression> groupBy =
-        tokens.acceptAll("group", "by") ? tokens.readList(expressions::parseExpression) : List.of();
-
-    List<OrderItem> orderBy =
-        tokens.acceptAll("order", "by") ? tokens.readList(this::parseOrderItem) : List.of();
-    Expression offset = parseOffset();
-    Expression limit = parseLimit();
-    return new Statement.Select(
-        isDistinct,
-        items,
-        from,
-        where,
-        groupBy,
-        orderBy,
-        limit,
-        offset != null ? offset : parseOffset());
-  }
-
-  private @Nullable Expression parseClause(String keyword) {
-    return tokens.accept(keyword) ? expressions.parseExpression() : null;
-  }
-
-  private SelectItem parseSelectItem() {
-    return tokens.accept("*")
-        ? new SelectItem(new Name(null, null), null)
-        : new SelectItem(expressions.parseExpression(), parseAlias());
-  }
-
-  private @Nullable String parseAlias() {
-    return tokens.accept("as") ? tokens.readName() : tokens.isAtName() ? tokens.readName() : null;
-  }
-
-  private Statement.Source parseSource() {
-    if (tokens.peek(1).is(".")
-        && tokens.peek().isIdentifier()
-        && tokens.peek().text().equals(Catalog.VIEW_SCHEMA)) {
-      tokens.read();
-      tokens.expect(".");
-    }
-    String name = tokens.readName();
-    return new Statement.Source(name, requireNonNullElse(parseAlias(), name));
-  }
-
-  private OrderItem parseOrderItem() {
-    Expression expression = expressions.parseExpression();
-    boolean descending = !tokens.accept("asc") && tokens.accept("desc");
-    boolean nullsFirst =
-        tokens.acceptAll("nulls", "first") || (!tokens.acceptAll("nulls", "last") && descending);
-    return new OrderItem(expression, descending, nullsFirst);
-  }
-
-  private @Nullable Expression parseOffset() {
-    Expression offset = parseClause("offset");
-    if (offset != null && !tokens.accept("rows")) {
-      tokens.accept("row");
-    }
-    return offset;
-  }
-
-  private @Nullable Expression parseLimit() {
-    if (!tokens.acceptAll("fetch", "first") && !tokens.acceptAll("fetch", "next")) {
-      return tokens.acceptAll("limit", "all") ? null : parseClause("limit");
-    }
-    Expression limit =
-        tokens.peek().is("row") ? new NumberLiteral("1") : expressions.parseExpression();
-    if (!tokens.accept("row")) {
-      tokens.expect("rows");
-    }
-    tokens.expect("only");
-    return limit;
-  }
-
   private void skipTransactionWord() {
     if (!tokens.accept("work")) {
       tokens.accept("transaction");
     }
   }
 
-  /** One snapshot and no writes satisfy every isolation level and access mode. */
-  private Statement parseTransactionModes(Control statement) {
-    while (tokens.acceptAll("isolation", "level", "serializable")
-        || tokens.acceptAll("isolation", "level", "repeatable", "read")
-        || tokens.acceptAll("isolation", "level", "read", "committed")
-        || tokens.acceptAll("isolation", "level", "read", "uncommitted")
-        || tokens.acceptAll("read", "only")
-        || tokens.acceptAll("read", "write")
-        || tokens.acceptAll("not", "deferrable")
-        || tokens.accept("deferrable")) {
+  private Statement parseTransactionModes(String command, Setting setting) {
+    Boolean isReadOnly = null;
+    while (true) {
+      if (tokens.acceptAll("read", "only") || tokens.acceptAll("read", "write")) {
+        isReadOnly = tokens.peek(-1).is("only");
+      } else if (!tokens.acceptAll("isolation", "level", "serializable")
+          && !tokens.acceptAll("isolation", "level", "repeatable", "read")
+          && !tokens.acceptAll("isolation", "level", "read", "committed")
+          && !tokens.acceptAll("isolation", "level", "read", "uncommitted")
+          && !tokens.acceptAll("not", "deferrable")
+          && !tokens.accept("deferrable")) {
+        return new Statement.SetMode(command, setting, isReadOnly);
+      }
       tokens.accept(",");
     }
-    return statement;
   }
 
   private Statement parseSet() {
     if (tokens.accept("transaction")
-        || tokens.acceptAll("session", "characteristics", "as", "transaction")) {
-      return parseTransactionModes(Control.SET_TRANSACTION);
+        || tokens.acceptAll("local", "transaction")
+        || tokens.acceptAll("session", "transaction")) {
+      return parseTransactionModes("SET", Setting.READ_ONLY);
+    }
+    if (tokens.acceptAll("session", "characteristics", "as", "transaction")) {
+      return parseTransactionModes("SET", Setting.DEFAULT_READ_ONLY);
+    }
+    if (tokens.acceptAll("constraints", "all", "deferred")
+        || tokens.acceptAll("constraints", "all", "immediate")) {
+      return new Statement.Cleanup("SET CONSTRAINTS");
     }
     boolean hasSessionScope = !tokens.peek(1).is("authorization") && tokens.accept("session");
     boolean isLocal = !hasSessionScope && tokens.accept("local");
@@ -433,7 +402,10 @@ final class StatementParser {
     if (tokens.acceptAll("transaction", "isolation", "level")) {
       return "transaction_isolation";
     }
-    String name = tokens.readName();
-    return Ascii.toLowerCase(tokens.accept(".") ? name + "." + tokens.readName() : name);
+    StringBuilder name = new StringBuilder(tokens.readName());
+    while (tokens.accept(".")) {
+      name.append('.').append(tokens.readName());
+    }
+    return Ascii.toLowerCase(name);
   }
 }

@@ -104,7 +104,14 @@ public final class ApiRouter {
     memory = cluster.memory();
     requestMetrics = metrics.getRequestMetrics();
     events = new EventEndpoints(node, cluster.environment(), cluster.lake(), cluster.log());
-    sqlService = new SqlService(cluster, node::getServe);
+    SchemaEndpoints schemas =
+        new SchemaEndpoints(
+            cluster.environment(),
+            cluster.lake(),
+            cluster.log(),
+            cluster.proposer(),
+            cluster.self());
+    sqlService = new SqlService(cluster, node::getServe, new SqlWritePath(node, schemas));
     SqlEndpoint sql =
         new SqlEndpoint(
             sqlService,
@@ -132,13 +139,6 @@ public final class ApiRouter {
     RowEndpoint rows =
         new RowEndpoint(
             cluster.lake(), cluster.log(), node.getRowLookups(), node.getSnapshotSelector());
-    SchemaEndpoints schemas =
-        new SchemaEndpoints(
-            cluster.environment(),
-            cluster.lake(),
-            cluster.log(),
-            cluster.proposer(),
-            cluster.self());
     NodeSourceLake sourceLake = new NodeSourceLake(node);
     ErasureEndpoints erasures =
         new ErasureEndpoints(

@@ -25,6 +25,7 @@ import io.snaproll.schema.SchemaException;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.ValueText;
 import io.snaproll.schema.View;
+import io.snaproll.sql.WritePath;
 import io.snaproll.tool.verify.Recompute;
 import java.io.File;
 import java.io.IOException;
@@ -153,10 +154,24 @@ final class SchemaEndpoints {
     limits.reserve(estimateRetainedBytes(lake.schema()));
     return log.syncOrFail()
         .thenComposeAsync(
-            _ -> propose(baseVersion.intValue(), body.path("ddl").asString()), executor);
+            _ -> propose(baseVersion.intValue(), body.path("ddl").asString()), executor)
+        .thenApply(warnings -> describeSchema(warnings, WorkLimits.NONE));
   }
 
-  private CompletableFuture<ApiResponse> propose(int baseVersion, String ddl) {
+  /** Applies {@code ddl} to the newest version. */
+  CompletableFuture<WritePath.SchemaChange> changeNewestSchema(String ddl) {
+    return log.syncOrFail()
+        .thenComposeAsync(
+            _ -> {
+              int baseVersion = lake.schema().version();
+              return propose(baseVersion, ddl)
+                  .thenApply(warnings -> new WritePath.SchemaChange(baseVersion + 1, warnings));
+            },
+            executor);
+  }
+
+  /** Returns the warnings. */
+  private CompletableFuture<List<String>> propose(int baseVersion, String ddl) {
     List<Schema> schemas = lake.catalog().getVersions().schemas();
     if (baseVersion >= schemas.size()) {
       throw new RequestException(
@@ -193,7 +208,7 @@ final class SchemaEndpoints {
               case Outcome.Unknown(String detail) ->
                   throw RequestException.unavailable(
                       "the outcome is unknown: " + detail + "; send the same request again");
-              default -> describeSchema(warnings, WorkLimits.NONE);
+              default -> warnings;
             },
         executor);
   }

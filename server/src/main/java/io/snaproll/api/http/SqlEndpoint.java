@@ -97,9 +97,7 @@ final class SqlEndpoint {
       List<Prepared> statements,
       JsonNode parameters,
       SqlRequest sqlRequest) {
-    if (statements.size() != 1
-        || !statements.getFirst().isSelect()
-        || statements.getFirst().isCopy()) {
+    if (statements.size() != 1 || !statements.getFirst().returnsQueryRows()) {
       throw SqlException.unsupported("a query other than one SELECT");
     }
     Prepared statement = statements.getFirst();

@@ -2,14 +2,18 @@ package io.snaproll.api.postgres;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.snaproll.access.Caller;
 import io.snaproll.access.RequestOwners;
 import io.snaproll.api.postgres.NamedObjects.Statement;
+import io.snaproll.runtime.RequestContext;
+import io.snaproll.sql.CopyOptions;
 import io.snaproll.sql.EncodedRows;
 import io.snaproll.sql.ParameterType;
 import io.snaproll.sql.Prepared;
 import io.snaproll.sql.Result;
+import io.snaproll.sql.ResultColumn;
 import io.snaproll.sql.Session;
 import io.snaproll.sql.SqlMemory;
 import io.snaproll.sql.error.SqlException;
@@ -27,6 +31,12 @@ import org.jspecify.annotations.Nullable;
  * connection's event loop.
  */
 final class CommandProcessor {
+  /** The input of a COPY FROM STDIN so far, and the rest of its statement. */
+  private record CopyInput(
+      Prepared statement, ByteBuf bytes, RequestContext context, Consumer<Result> action) {}
+
+  private static final int MAX_COPY_BYTES = 256 << 20;
+
   private final PostgresContext settings;
   private final MessageWriter writer = MessageWriter.getForCurrentThread();
   private final NamedObjects objects;
@@ -37,7 +47,10 @@ final class CommandProcessor {
   /** The size of what the continuation keeps of its message. */
   private long messageSizeBytes;
 
-  private boolean isSimpleQuery;
+  /** Is null unless a COPY FROM STDIN receives its input. */
+  private @Nullable CopyInput copyInput;
+
+  private boolean endsCycleOnError;
   private boolean skipsUntilSync;
   private long reportedSnapshotId = -1;
 
@@ -81,13 +94,18 @@ final class CommandProcessor {
 
   /** Throws only what ends the connection. */
   void handleMessage(char type, MessageReader message) {
-    if ("QPBDECHS".indexOf(type) < 0) {
+    if ("QPBDECHSdcf".indexOf(type) < 0) {
       throw MessageReader.createError("message type " + (int) type + " is not supported");
     }
-    if (skipsUntilSync && type != 'S') {
+    if (copyInput != null) {
+      handleCopyMessage(copyInput, type, message);
       return;
     }
-    isSimpleQuery = type == 'Q';
+    // The rest of a COPY that has failed is dropped.
+    if ((skipsUntilSync && type != 'S') || "dcf".indexOf(type) >= 0) {
+      return;
+    }
+    endsCycleOnError = type == 'Q';
     messageSizeBytes = 0;
     try {
       switch (type) {
@@ -97,7 +115,7 @@ final class CommandProcessor {
         case 'D' -> describe(message.readByte(), message.readString());
         case 'E' -> execute(objects.getPortal(message.readString()), message.readInt());
         case 'C' -> close(message.readByte(), message.readString());
-        case 'S' -> finishCycle();
+        case 'S' -> synchronize();
         default -> {} // Flush: every turn ends with one.
       }
     } catch (RuntimeException e) {
@@ -105,12 +123,85 @@ final class CommandProcessor {
     }
   }
 
+  void close() {
+    discardCopyInput();
+    session.close();
+  }
+
+  private void handleCopyMessage(CopyInput input, char type, MessageReader message) {
+    try {
+      switch (type) {
+        case 'd' -> {
+          if (message.getRemainingByteCount() > MAX_COPY_BYTES - input.bytes.readableBytes()) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
+                "COPY reads at most " + MAX_COPY_BYTES + " bytes; use snaproll load");
+          }
+          // The buffer is copied when it grows.
+          input.context.reserve(2L * message.getRemainingByteCount());
+          input.bytes.writeBytes(message.bytes());
+        }
+        case 'c' -> {
+          copyInput = null;
+          CopyOptions options = requireNonNull(input.statement.findCopyInOptions());
+          await(
+              session.copyRows(
+                  input.statement,
+                  encoder -> new CopyDecoder(input.bytes, options, encoder).decodeRows(),
+                  input.context),
+              input.action);
+        }
+        case 'f' ->
+            throw SqlState.QUERY_CANCELED.createError(
+                "COPY from stdin failed: " + message.readString());
+        case 'H', 'S' -> {} // A client sends them before it knows that its statement is a COPY.
+        default -> throw MessageReader.createError("message type " + type + " is inside a COPY");
+      }
+    } catch (RuntimeException e) {
+      reportError(SqlException.from(e));
+    }
+  }
+
+  private void discardCopyInput() {
+    if (copyInput != null) {
+      copyInput.context.close();
+      copyInput = null;
+    }
+  }
+
+  private void synchronize() {
+    // No other Sync follows an error of the commit.
+    endsCycleOnError = true;
+    commitImplicitWrites(this::finishCycle);
+  }
+
+  private void commitImplicitWrites(Runnable next) {
+    if (!session.hasImplicitWrites()) {
+      next.run();
+      return;
+    }
+    await(
+        session.commitImplicitWrites(),
+        warnings -> {
+          reportOutcome(warnings);
+          next.run();
+        });
+  }
+
+  private void reportOutcome(List<String> warnings) {
+    warnings.forEach(writer::writeWarning);
+    if (reportedSnapshotId != session.lastSnapshotId()) {
+      reportedSnapshotId = session.lastSnapshotId();
+      writer.writeParameterStatus(Session.SNAPSHOT_ID, Long.toString(reportedSnapshotId));
+    }
+  }
+
   private void reportError(SqlException error) {
+    discardCopyInput();
     settings.refusalRecorder().accept(error.state().errorCode());
     writer.writeError(error, false);
     session.failTransaction();
     skipsUntilSync = true;
-    if (isSimpleQuery) {
+    if (endsCycleOnError) {
       finishCycle();
     }
   }
@@ -151,17 +242,18 @@ final class CommandProcessor {
       if (!statement.parameterTypes().isEmpty()) {
         throw SqlState.SYNTAX_ERROR.createError("a parameter needs the extended query protocol");
       }
+      String cursorName = statement.findFetchedCursorName();
+      List<ResultColumn> columns =
+          cursorName == null ? statement.columns() : session.listCursorColumns(cursorName);
+      boolean[] isBinary = new boolean[columns.size()];
+      Arrays.fill(isBinary, cursorName != null && session.isBinaryCursor(cursorName));
       objects.addPortal(
           "",
           0,
           statement.getSizeBytes(),
           () ->
               new Portal(
-                  statement,
-                  List.of(),
-                  new boolean[statement.columns().size()],
-                  session.getZone(),
-                  session.getZone()));
+                  statement, columns, List.of(), isBinary, session.getZone(), session.getZone()));
     }
     return statements;
   }
@@ -169,29 +261,35 @@ final class CommandProcessor {
   private void runSimpleQuery(List<Prepared> statements, int index) {
     if (index == statements.size()) {
       objects.closePortal("");
-      finishCycle();
+      commitImplicitWrites(this::finishCycle);
       return;
     }
+    boolean isLast = index == statements.size() - 1;
     Runnable next = () -> continuation = () -> runSimpleQuery(statements, index + 1);
     String text = statements.get(index).findDeferredText();
     if (text == null) {
-      runUnnamedPortal(statements.get(index), next);
+      runUnnamedPortal(isLast, next);
     } else {
       await(
           session.prepare(text, List.of()).thenApply(this::bindIfSingle),
-          prepared -> runUnnamedPortal(prepared.getFirst(), next));
+          _ -> runUnnamedPortal(isLast, next));
     }
   }
 
-  private void runUnnamedPortal(Prepared statement, Runnable next) {
+  /** As in PostgreSQL, the error of a commit replaces the tag of the last statement. */
+  private void runUnnamedPortal(boolean isLast, Runnable next) {
     Portal portal = requireNonNull(objects.getPortal(""));
     run(
         portal,
         result -> {
-          if (!statement.columns().isEmpty()) {
+          if (portal.hasColumns()) {
             portal.describe(writer);
           }
-          sendRows(portal, result, 0, 0, next);
+          if (isLast && !portal.hasColumns() && !portal.isCopy()) {
+            commitImplicitWrites(() -> sendRows(portal, result, 0, 0, next));
+          } else {
+            sendRows(portal, result, 0, 0, next);
+          }
         });
   }
 
@@ -260,12 +358,19 @@ final class CommandProcessor {
             + (prepared == null ? 0 : prepared.getSizeBytes()),
         () -> {
           List<@Nullable Object> parameters = readParameters(message, statement.parameterTypes());
-          boolean[] isBinary = expandFormats(message.readFormats(), statement.columns().size());
+          List<ResultColumn> columns = listColumns(statement);
+          boolean[] isBinary = expandFormats(message.readFormats(), columns.size());
           message.expectEnd();
           return prepared == null
               ? null
-              : new Portal(prepared, parameters, isBinary, statement.zone(), session.getZone());
+              : new Portal(
+                  prepared, columns, parameters, isBinary, statement.zone(), session.getZone());
         });
+  }
+
+  private List<ResultColumn> listColumns(Statement statement) {
+    String cursorName = statement.fetchedCursorName();
+    return cursorName == null ? statement.columns() : session.listCursorColumns(cursorName);
   }
 
   /** Plans a statement again after the schema has changed, or the cache has dropped its plan. */
@@ -316,6 +421,13 @@ final class CommandProcessor {
   }
 
   private void describe(int kind, String name) {
+    if (isPortal(kind) && !objects.hasPortal(name) && !session.listCursorColumns(name).isEmpty()) {
+      List<ResultColumn> columns = session.listCursorColumns(name);
+      boolean[] isBinary = new boolean[columns.size()];
+      Arrays.fill(isBinary, session.isBinaryCursor(name));
+      Portal.describe(columns, isBinary, writer);
+      return;
+    }
     if (isPortal(kind)) {
       Portal portal = objects.getPortal(name);
       if (portal == null) {
@@ -330,12 +442,14 @@ final class CommandProcessor {
     writer.begin('t').writeShort(types.size());
     types.forEach(type -> writer.writeInt(type.oid()));
     writer.end();
-    Portal.describe(statement.columns(), new boolean[statement.columns().size()], writer);
+    List<ResultColumn> columns = listColumns(statement);
+    Portal.describe(columns, new boolean[columns.size()], writer);
   }
 
   private void close(int kind, String name) {
     if (isPortal(kind)) {
       objects.closePortal(name);
+      session.closeCursor(name);
     } else {
       objects.closeStatement(name);
     }
@@ -358,6 +472,26 @@ final class CommandProcessor {
   }
 
   private void run(Portal portal, Consumer<Result> action) {
+    CopyOptions copyOptions = portal.statement().findCopyInOptions();
+    if (copyOptions != null) {
+      copyInput = new CopyInput(portal.statement(), Unpooled.buffer(), session.startCopy(), action);
+      writer.writeCopyResponse(
+          'G',
+          copyOptions.format() == CopyOptions.Format.BINARY,
+          portal.statement().getCopiedColumnCount());
+      return;
+    }
+    Prepared.ForwardMove move = portal.statement().findForwardMove();
+    Portal moved =
+        move != null && objects.hasPortal(move.name()) ? objects.getPortal(move.name()) : null;
+    if (move != null && moved != null && moved.statement().returnsQueryRows()) {
+      run(
+          moved,
+          result ->
+              action.accept(
+                  Result.ofCommand("MOVE " + moved.skipRows(result.rows(), move.rowCount()))));
+      return;
+    }
     boolean isQuery = portal.isPendingSelect();
     if (isQuery && settings.isOverloaded().getAsBoolean()) {
       throw SqlState.INSUFFICIENT_RESOURCES.createError(
@@ -370,10 +504,7 @@ final class CommandProcessor {
           if (isQuery) {
             settings.answerRecorder().accept(System.nanoTime() - startNanos);
           }
-          if (reportedSnapshotId != session.lastSnapshotId()) {
-            reportedSnapshotId = session.lastSnapshotId();
-            writer.writeParameterStatus(Session.SNAPSHOT_ID, Long.toString(reportedSnapshotId));
-          }
+          reportOutcome(result.warnings());
           if (isQuery && portal.isCopy()) {
             portal.startCopy((EncodedRows) result.rows(), writer);
           }
@@ -399,11 +530,7 @@ final class CommandProcessor {
       writer.begin('C').writeString(((EncodedRows) result.rows()).getCommandTag()).end();
       next.run();
     } else {
-      boolean counts = result.command().equals("SELECT");
-      writer
-          .begin('C')
-          .writeString(counts ? "SELECT " + (endRow - startRow) : result.command())
-          .end();
+      writer.begin('C').writeString(result.formatCommandTag(endRow - startRow)).end();
       next.run();
     }
   }

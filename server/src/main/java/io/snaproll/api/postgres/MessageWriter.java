@@ -144,6 +144,20 @@ final class MessageWriter {
     writeByte('M').writeString(error.detail()).writeByte(0).end();
   }
 
+  void writeWarning(String text) {
+    begin('N').writeByte('S').writeString("WARNING").writeByte('V').writeString("WARNING");
+    writeByte('C').writeString("01000").writeByte('M').writeString(text).writeByte(0).end();
+  }
+
+  /** Writes CopyInResponse or CopyOutResponse. */
+  void writeCopyResponse(char type, boolean isBinary, int columnCount) {
+    begin(type).writeByte(isBinary ? 1 : 0).writeShort(columnCount);
+    for (int i = 0; i < columnCount; i++) {
+      writeShort(isBinary ? 1 : 0);
+    }
+    end();
+  }
+
   void writeParameterStatus(String name, String value) {
     begin('S').writeString(name).writeString(value).end();
   }

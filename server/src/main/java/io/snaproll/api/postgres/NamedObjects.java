@@ -41,6 +41,7 @@ final class NamedObjects implements Session.Listener {
       @Nullable WeakReference<Prepared> prepared,
       List<ParameterType> parameterTypes,
       List<ResultColumn> columns,
+      @Nullable String fetchedCursorName,
       int byteCount) {
 
     static Statement create(
@@ -50,7 +51,7 @@ final class NamedObjects implements Session.Listener {
         @Nullable Prepared prepared,
         int messageByteCount) {
       if (prepared == null) {
-        return new Statement(text, types, zone, null, types, List.of(), messageByteCount);
+        return new Statement(text, types, zone, null, types, List.of(), null, messageByteCount);
       }
       return new Statement(
           text,
@@ -59,6 +60,7 @@ final class NamedObjects implements Session.Listener {
           new WeakReference<>(prepared),
           prepared.parameterTypes(),
           prepared.columns(),
+          prepared.findFetchedCursorName(),
           messageByteCount + prepared.columns().size() + prepared.parameterTypes().size());
     }
 
@@ -70,6 +72,7 @@ final class NamedObjects implements Session.Listener {
           new WeakReference<>(current),
           parameterTypes,
           columns,
+          fetchedCursorName,
           byteCount);
     }
 
@@ -161,6 +164,10 @@ final class NamedObjects implements Session.Listener {
           "portal " + ValueText.quote(name) + " does not exist");
     }
     return entry.portal();
+  }
+
+  boolean hasPortal(String name) {
+    return portalsByName.containsKey(name);
   }
 
   void closePortal(String name) {

@@ -4,6 +4,7 @@ import static io.snaproll.query.execute.ResultRows.NO_LONG;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Utf8;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.sql.EncodedRows;
 import io.snaproll.sql.Prepared;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** A statement with its parameters, and then the position in its result. Owned by an event loop. */
 final class Portal {
   private final Prepared statement;
+  private final List<ResultColumn> columns;
   private final List<@Nullable Object> parameters;
   private final SqlType[] types;
   private final boolean[] isBinary;
@@ -37,6 +39,7 @@ final class Portal {
   /** {@code isBinary} has the format of each column. */
   Portal(
       Prepared statement,
+      List<ResultColumn> columns,
       List<@Nullable Object> parameters,
       boolean[] isBinary,
       SessionZone parseZone,
@@ -44,11 +47,12 @@ final class Portal {
     this.parseZone = parseZone;
     this.bindZone = bindZone;
     this.statement = statement;
+    this.columns = columns;
     this.parameters = parameters;
     this.isBinary = isBinary;
     types = new SqlType[isBinary.length];
     for (int i = 0; i < types.length; i++) {
-      types[i] = statement.columns().get(i).type();
+      types[i] = columns.get(i).type();
     }
   }
 
@@ -72,7 +76,7 @@ final class Portal {
   }
 
   void describe(MessageWriter writer) {
-    describe(statement.columns(), isBinary, writer);
+    describe(columns, isBinary, writer);
   }
 
   /** Executes the statement unless an earlier call has. */
@@ -82,7 +86,9 @@ final class Portal {
     }
     zone = session.getZone();
     // PostgreSQL decodes parameters at Bind, but the engine gets them only now.
-    if (statement.isSelect() && !parameters.isEmpty() && !zone.name().equals(bindZone.name())) {
+    if (!parameters.isEmpty()
+        && statement.readsParametersInZone()
+        && !zone.name().equals(bindZone.name())) {
       throw SqlState.FEATURE_NOT_SUPPORTED.createError(
           "the portal's parameters were bound in TimeZone=%s, and the session now has TimeZone=%s; bind them again"
               .formatted(bindZone.name(), zone.name()));
@@ -100,17 +106,27 @@ final class Portal {
 
   /** Writes CopyOutResponse. The binary format starts with a signature, which is not UTF-8. */
   void startCopy(EncodedRows rows, MessageWriter writer) {
-    int format =
-        rows.rowCount() == 0 || com.google.common.base.Utf8.isWellFormed(rows.getBody(0)) ? 0 : 1;
-    writer.begin('H').writeByte(format).writeShort(statement.getCopiedColumnCount());
-    for (int i = 0; i < statement.getCopiedColumnCount(); i++) {
-      writer.writeShort(format);
-    }
-    writer.end();
+    boolean isText = rows.rowCount() == 0 || Utf8.isWellFormed(rows.getBody(0));
+    writer.writeCopyResponse('H', !isText, statement.getCopiedColumnCount());
+  }
+
+  Prepared statement() {
+    return statement;
+  }
+
+  boolean hasColumns() {
+    return !columns.isEmpty();
   }
 
   int nextRow() {
     return nextRow;
+  }
+
+  /** Returns the number of rows that were skipped. */
+  int skipRows(RowSet rows, int maxRowCount) {
+    int rowCount = Math.min(maxRowCount, rows.rowCount() - nextRow);
+    nextRow += rowCount;
+    return rowCount;
   }
 
   /** Writes DataRow messages until {@code endRow} or until the writer is full. */

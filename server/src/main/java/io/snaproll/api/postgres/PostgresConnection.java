@@ -39,10 +39,33 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter
   private static final int MAX_STEPS_PER_TURN = 64;
   private static final int MESSAGE_OVERHEAD_BYTES = 64;
 
-  /** A frame keeps its type byte and its length. */
+  /** A frame keeps its type byte and its length. A CopyData of any size becomes several. */
   private static final class FrameDecoder extends LengthFieldBasedFrameDecoder {
+    private static final int HEADER_BYTES = 1 + Integer.BYTES;
+
+    private int remainingCopyBytes;
+
     FrameDecoder() {
       super(MAX_MESSAGE_BYTES, 1, Integer.BYTES, -Integer.BYTES, 0);
+    }
+
+    @Override
+    protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf input)
+        throws Exception {
+      int start = input.readerIndex();
+      if (remainingCopyBytes == 0
+          && input.readableBytes() >= HEADER_BYTES
+          && input.getByte(start) == 'd'
+          && input.getInt(start + 1) > Integer.BYTES) {
+        remainingCopyBytes = input.skipBytes(1).readInt() - Integer.BYTES;
+      }
+      if (remainingCopyBytes == 0) {
+        return super.decode(context, input);
+      }
+      int byteCount = Math.min(remainingCopyBytes, input.readableBytes());
+      remainingCopyBytes -= byteCount;
+      ByteBuf frame = context.alloc().buffer(HEADER_BYTES + byteCount);
+      return frame.writeByte('d').writeInt(Integer.BYTES + byteCount).writeBytes(input, byteCount);
     }
 
     int getBufferedByteCount() {
@@ -125,7 +148,7 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter
     requireNonNull(timer).cancel(false);
     backlog.forEach(ByteBuf::release);
     backlog.clear();
-    processor.session().close();
+    processor.close();
     inputContext.close();
   }
 

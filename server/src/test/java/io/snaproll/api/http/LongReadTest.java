@@ -66,7 +66,7 @@ class LongReadTest {
     node = new TestNode(directory, schema, 400, (_, _) -> {});
     waitUntil(node.getNode()::isReady, TIMEOUT);
     cluster = node.getNode().getCluster();
-    sql = new SqlService(cluster, node.getNode()::getServe);
+    sql = new SqlService(cluster, node.getNode()::getServe, null);
     context = node.createContext();
     node.waitUntilVisible(node.commitRows(3, 1));
   }

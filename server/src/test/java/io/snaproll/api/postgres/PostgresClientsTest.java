@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.collect.ObjectArrays;
 import io.snaproll.access.AccessRole;
 import io.snaproll.access.Caller;
 import io.snaproll.access.Secrets;
@@ -74,8 +75,7 @@ class PostgresClientsTest {
     assertConnectionRefused("sslmode=disable&password=" + issueToken(ANALYST), "28000");
     assertConnectionRefused("sslmode=require&password=guess", "28P01");
     assertConnectionRefused(
-        "password=" + issueToken(new Caller(AccessRole.WRITER, "w", null)), "42501");
-    assertConnectionRefused("options=-c%20work_mem=1&password=" + issueToken(ANALYST), "0A000");
+        "options=-c%20timezone_abbreviations=India&password=" + issueToken(ANALYST), "0A000");
   }
 
   @Test
@@ -317,6 +317,57 @@ class PostgresClientsTest {
     assertThat(run("python3", "src/test/python/check_drivers.py")).isEqualTo("passed\n");
   }
 
+  @Test
+  void pythonDriversWriteAndPage(@TempDir Path lakeDirectory) throws Exception {
+    assumeTrue(
+        canRun("python3", "-c", "import asyncpg, pandas, psycopg, psycopg2, sqlalchemy"),
+        "python3 on the PATH lacks asyncpg, pandas, psycopg, psycopg2 or sqlalchemy");
+    assertThat(runAsAdmin(lakeDirectory, "python3", "src/test/python/check_writes.py"))
+        .isEqualTo("passed\n");
+  }
+
+  @Test
+  void psqlChangesTheSchemaAndCopiesAFile(@TempDir Path lakeDirectory) throws Exception {
+    assumeTrue(canRun("psql", "--version"), "psql is not on the PATH");
+    Path script =
+        Files.writeString(
+            lakeDirectory.resolve("script.sql"),
+            """
+            CREATE TABLE visits (id INT PRIMARY KEY, v INT NOT NULL, page TEXT) WITH (version_column = 'v');
+            COPY visits FROM STDIN CSV;
+            1,1,home
+            2,1,cart
+            \\.
+            CREATE MATERIALIZED VIEW pages AS SELECT page, COUNT(*) AS n FROM visits GROUP BY 1;
+            INSERT INTO visits VALUES (3, 1, 'home') \\; INSERT INTO visits VALUES (4, 1, 1 / 0);
+            INSERT INTO visits VALUES (5, 1, 'cart');
+            DROP MATERIALIZED VIEW missing;
+            \\set FETCH_COUNT 1
+            SELECT * FROM pages ORDER BY 1;
+            """);
+    assertThat(runAsAdmin(lakeDirectory, "psql", "-XAtf", script.toString()))
+        .matches(
+            """
+            CREATE TABLE
+            COPY 2
+            CREATE MATERIALIZED VIEW
+            INSERT 0 1
+            .*ERROR: .*division by zero
+            INSERT 0 1
+            .*ERROR: .*missing.*
+            cart\\|2
+            home\\|1
+            """);
+  }
+
+  /** docs/testing.md has the command that installs the packages. */
+  @Test
+  @EnabledIfEnvironmentVariable(named = "NODE_PATH", matches = ".+")
+  void nodeDriversWriteAndPage(@TempDir Path lakeDirectory) throws Exception {
+    assertThat(runAsAdmin(lakeDirectory, "node", "src/test/javascript/check_drivers.cjs"))
+        .isEqualTo("passed\n");
+  }
+
   /** The file has what Superset 4.1.2 sent in the next test; its last statement is a chart. */
   @Test
   void answersTheRecordedStatementsOfSuperset() throws Exception {
@@ -363,6 +414,19 @@ class PostgresClientsTest {
 
   private static String runPsql(String command) throws Exception {
     return run("psql", "--no-psqlrc", "--no-align", "--tuples-only", "--command", command);
+  }
+
+  /** Runs {@code command} against a node of its own, which needs no token. */
+  private static String runAsAdmin(Path lakeDirectory, String... command) throws Exception {
+    try (SqlNode other = new SqlNode(lakeDirectory.resolve("lake"), 60_000, 300)) {
+      return run(
+          ObjectArrays.concat(
+              new String[] {
+                "env", "PGHOST=127.0.0.1", "PGUSER=u", "PGPORT=" + other.port, "PGSSLMODE=disable"
+              },
+              command,
+              String.class));
+    }
   }
 
   private static String run(String... command) throws Exception {

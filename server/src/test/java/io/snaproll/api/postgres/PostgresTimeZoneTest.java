@@ -303,7 +303,8 @@ class PostgresTimeZoneTest {
     "replication, database, 22023",
     "role, admin, 22023",
     "options, -e, 22023",
-    "array_nulls, off, 0A000"
+    "array_nulls, off, 22023",
+    "xmlbinary, hex, 0A000"
   })
   void refusesAStartupParameterThatItWouldNotFollow(String name, String value, String sqlState)
       throws IOException {

@@ -107,7 +107,7 @@ class SqlLanguageTest {
           SELECT pg_sleep(1) => 42501 => pg_sleep
           SELECT * FROM pg_shards.revenue => 42501 => permission denied
           SELECT current_setting('data_directory') => 42501 => permission denied
-          SELECT set_config('work_mem', '9GB', false) => 0A000 => work_mem
+          SELECT set_config('xmlbinary', 'hex', false) => 0A000 => xmlbinary
           SELECT set_config('TimeZone', 'Japan', false), now() => 0A000 => set_config
           SELECT length(repeat('x', 1073000000 + seller_id::int)) FROM revenue => 54000 => out of memory
           SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY gross_cents) FROM revenue GROUP BY currency => 0A000 => floating point
@@ -120,7 +120,7 @@ class SqlLanguageTest {
           SELECT SUM(g) FROM (SELECT gross_cents g FROM revenue UNION SELECT 0) t => 42803 => different units
           DELETE FROM revenue => 0A000 => DELETE
           RELEASE s => 3B001 => 's'
-          SET work_mem = 5 => 0A000 => work_mem
+          SET xmlbinary = hex => 0A000 => xmlbinary
           SET statement_timeout = soon => 22023 => statement_timeout
           SET TIME ZONE 'Asia/Kyoto' => 22023 => Asia/Kyoto
           SELECT * FROM sales => 42P01 => [revenue, shipments]
@@ -142,7 +142,7 @@ class SqlLanguageTest {
           SELECT 1e99999 * 1e99999 => 22003 => overflows
           SELECT DATE '9999-12-31' + 2147483647 => 22008 => out of range
           SET DateStyle = 'ISO, DMY' => 22023 => always ISO, MDY
-          SET extra_float_digits = 0 => 22023 => one of [1, 2, 3]
+          SET extra_float_digits = 4 => 22023 => -15 to 3
           SELECT '1.0'::int => 22P02 => 1.0
           SELECT 1 1 => 42601 => syntax error
           """)

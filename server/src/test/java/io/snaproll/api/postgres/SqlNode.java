@@ -133,7 +133,7 @@ final class SqlNode implements AutoCloseable {
   }
 
   int listenWithLimits(MemoryAccount memory, Duration timeout) throws IOException {
-    SqlService sql = new SqlService(getCluster(), node.getNode()::getServe, memory);
+    SqlService sql = new SqlService(getCluster(), node.getNode()::getServe, null, memory);
     return PostgresListener.start(
         server, sql, router.getRequestMetrics(), createAddress(), null, null, timeout);
   }

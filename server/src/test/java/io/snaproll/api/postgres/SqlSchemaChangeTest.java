@@ -51,7 +51,7 @@ class SqlSchemaChangeTest {
       Caller seller = TestCredentials.createSeller("seller_id=3");
       Executor executor = node.getCluster().environment().createExecutor("caller", 1);
       ServeService serve = node.node.getNode().getServe();
-      SqlService sql = new SqlService(node.getCluster(), () -> serve);
+      SqlService sql = new SqlService(node.getCluster(), () -> serve, null);
       Query query = serve.parse(seller, "revenue");
       SqlRequest request =
           new SqlRequest(seller, query.options(), executor, sql.startTimer(seller));

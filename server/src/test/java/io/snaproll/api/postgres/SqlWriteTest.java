@@ -1,0 +1,362 @@
+package io.snaproll.api.postgres;
+
+import static io.snaproll.api.postgres.SqlNode.assertRefused;
+import static io.snaproll.api.postgres.SqlNode.query;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.snaproll.access.AccessRole;
+import io.snaproll.access.Caller;
+import io.snaproll.access.RowFilter;
+import io.snaproll.access.Secrets;
+import io.snaproll.access.TestCredentials;
+import io.snaproll.access.TokenAuthenticator;
+import io.snaproll.access.Tokens;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+import org.postgresql.copy.CopyManager;
+
+/** INSERT, COPY FROM and schema changes. Each test writes rows of its own {@code batch}. */
+class SqlWriteTest {
+  private static final String COLUMNS =
+      """
+      batch INT NOT NULL, id INT NOT NULL, version INT NOT NULL, note TEXT, price DECIMAL(8,2) CHECK (price >= -9),
+      day DATE, time TIMESTAMPTZ, flag BOOLEAN, PRIMARY KEY (batch, id)\
+      """;
+
+  @TempDir private static Path directory;
+  @TempDir private static Path referenceDirectory;
+  private static SqlNode node;
+  private static ReferencePostgres postgres;
+  private static int lastBatch;
+
+  private final int batch = ++lastBatch;
+
+  @BeforeAll
+  static void startServers() throws Exception {
+    assumeTrue(ReferencePostgres.isInstalled(), "PostgreSQL 18 is not on the PATH");
+    node = new SqlNode(directory.resolve("lake"), 60_000, 10);
+    postgres = new ReferencePostgres(referenceDirectory);
+    String view =
+        " AS SELECT batch, id, note, price, day, time, flag, COUNT(*) AS n FROM items GROUP BY 1,"
+            + " 2, 3, 4, 5, 6, 7";
+    try (Connection connection = node.connect();
+        Connection reference = postgres.connect("")) {
+      query(connection, "CREATE TABLE items (" + COLUMNS + ") WITH (version_column = 'version')");
+      query(connection, "CREATE MATERIALIZED VIEW stored" + view);
+      query(reference, "CREATE TABLE items (" + COLUMNS + "); CREATE VIEW stored" + view);
+    }
+  }
+
+  @AfterAll
+  static void stopServers() throws Exception {
+    if (postgres != null) {
+      postgres.stopServer();
+      node.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"prepareThreshold=0", "prepareThreshold=-1", "preferQueryMode=simple"})
+  void insertsWhatPostgresInserts(String mode) throws SQLException {
+    try (Connection actual = SqlNode.connect(node.port, mode);
+        Connection expected = postgres.connect(mode)) {
+      for (Connection connection : List.of(actual, expected)) {
+        query(connection, "SET TimeZone = 'Asia/Kolkata'");
+        for (String rows :
+            List.of(
+                "VALUES (%d, 1, 1, 'it''s \"\\', 1.5, '2027-01-05', '2027-01-05 10:00', 't')",
+                "VALUES (%1$d, 2, 1, '', -2, DATE '2027-01-05' + 1, DATE '2027-01-05', NULL),"
+                    + " (%1$d, 3.0, 1, 7, '0.10', DEFAULT, '2027-01-05T01:02:03.000004Z', false)",
+                "(ID, version, batch, note) VALUES (4, 1, %d, E'a\\tb' || chr(233))",
+                "VALUES (%d, 5, 1, true, 1.25::float8)",
+                "VALUES (%d, 6, 1, 'x'::varchar, 1.256::numeric(5,2), '2027-01-05 00:00')",
+                "(batch, id, version, time, note) SELECT %d, n, 1, '2027-01-05'::date + n *"
+                    + " INTERVAL '1 minute', n > 11 FROM generate_series(10, 13) n")) {
+          query(connection, "INSERT INTO public.Items " + rows.formatted(batch));
+        }
+        for (int id = 20; id < 28; id++) {
+          query(
+              connection,
+              "INSERT INTO items VALUES (?, ?, 1, ?, ?, ?, ?, ?)",
+              batch,
+              (long) id,
+              SqlNode.NOTES.get(id - 20),
+              id % 2 == 0 ? new BigDecimal("19.9") : (Object) 19.99,
+              LocalDate.of(1999, 12, id),
+              OffsetDateTime.parse("2027-01-05T10:00:00.5-03:00"),
+              id % 3 == 0);
+        }
+      }
+      assertThat(readStored(actual)).hasSize(18).isEqualTo(readStored(expected));
+    }
+  }
+
+  @Test
+  void refusesAValueThatItsColumnCannotHoldExactly() throws SQLException {
+    try (Connection connection = node.connect()) {
+      String prefix =
+          "INSERT INTO items VALUES (%1$d, 1, 1, 'a', 1, NULL), (%1$d, ".formatted(batch);
+      assertRefused(connection, prefix + "2, 1, 'a', 1.005, NULL)", "22023", "row 2: column price");
+      assertRefused(connection, prefix + "2.5, 1, 'a', 1, NULL)", "22023", "column id");
+      assertRefused(connection, prefix + "2, 1, 'a', '1,000', NULL)", "22P02", "column price");
+      assertRefused(connection, prefix + "2, 1, 'a', 0.1::float8 + 0.2, NULL)", "22023", "price");
+      assertRefused(
+          connection, prefix + "2, 1, 'a', 1, '2027-01-05 10:00')", "22007", "time of day");
+      assertRefused(connection, prefix + "2, 1, 'a', true, NULL)", "42804", "boolean");
+      assertRefused(connection, prefix + "2, NULL, 'a', 1, NULL)", "22023", "version");
+      assertRefused(connection, prefix + "2, 1, 'a', -10, NULL)", "22023", "CHECK");
+      assertRefused(connection, prefix + "2)", "42601", "same length");
+      assertRefused(connection, prefix + "2, 1, 'a', 1, NULL) RETURNING id", "0A000", "RETURNING");
+      assertRefused(
+          connection, prefix + "2, 1, 'a', 1, NULL) ON CONFLICT DO NOTHING", "0A000", "version");
+      assertRefused(connection, "INSERT INTO items (id, ID) VALUES (1, 1)", "42701", "id");
+      assertRefused(connection, "INSERT INTO items (id, cost) VALUES (1, 1)", "42703", "cost");
+      assertRefused(connection, "INSERT INTO items (id) VALUES (1, 1)", "42601", "2 values");
+      assertRefused(connection, "INSERT INTO revenue VALUES (1)", "42P01", "the tables are");
+      assertThat(readIds(connection)).isEmpty();
+    }
+  }
+
+  @Test
+  void theHighestVersionWinsAndAnEventCanDelete() throws SQLException {
+    try (Connection connection = node.connect()) {
+      String insert =
+          "INSERT INTO items (batch, id, version, note, _deleted) VALUES (?, ?, ?, ?, ?)";
+      query(connection, insert, batch, 1, 2, "second", false);
+      query(connection, insert, batch, 1, 1, "first", false);
+      query(connection, insert, batch, 2, 1, "deleted", false);
+      query(connection, insert, batch, 2, 2, null, true);
+      assertThat(query(connection, "SELECT note FROM stored WHERE batch = ?", batch))
+          .containsExactly("second");
+    }
+  }
+
+  @Test
+  void aTransactionCommitsItsRowsTogetherOrNotAtAll() throws SQLException {
+    try (Connection connection = node.connect();
+        Connection observer = node.connect()) {
+      query(connection, "BEGIN;" + formatInsert(1) + "; ROLLBACK");
+      assertRefused(connection, formatInsert(2) + "; SELECT 1 / 0", "22012", "zero");
+      assertRefused(connection, formatInsert(3) + "; TABLE stored", "25001", "COMMIT first");
+      assertRefused(
+          connection, formatInsert(4) + "; DROP MATERIALIZED VIEW stored", "0A000", "both");
+      assertRefused(connection, "BEGIN READ ONLY;" + formatInsert(5), "25006", "read-only");
+      query(connection, "ROLLBACK; SET default_transaction_read_only = on");
+      assertRefused(connection, formatInsert(6), "25006", "read-only");
+      query(connection, "BEGIN READ WRITE;" + formatInsert(7) + "; SAVEPOINT s;" + formatInsert(8));
+      query(connection, "ROLLBACK TO s;" + formatInsert(9) + "; SELECT 1");
+      assertThat(readIds(observer)).isEmpty();
+      query(connection, "COMMIT");
+      long snapshotId =
+          Long.parseLong(
+              connection.unwrap(PGConnection.class).getParameterStatus("snaproll.snapshot_id"));
+      assertThat(readIds(connection)).containsExactly("7", "9");
+      query(observer, "SET snaproll.snapshot = " + (snapshotId - 1));
+      assertThat(readIds(observer)).isEmpty();
+    }
+  }
+
+  @Test
+  void aBatchIsOneCommit() throws SQLException {
+    try (Connection connection = node.connect();
+        var statement = connection.prepareStatement("INSERT INTO items VALUES (?, ?, 1, 'a', ?)")) {
+      for (int price : List.of(-10, 1)) {
+        for (int id = 0; id < 100; id++) {
+          statement.setInt(1, batch);
+          statement.setInt(2, id);
+          statement.setInt(3, id == 99 ? price : 0);
+          statement.addBatch();
+        }
+        if (price < 0) {
+          assertThatThrownBy(statement::executeBatch).hasMessageContaining("CHECK");
+          assertThat(readIds(connection)).isEmpty();
+        }
+      }
+      assertThat(statement.executeBatch()).hasSize(100).containsOnly(1);
+      assertThat(readIds(connection)).hasSize(100);
+    }
+  }
+
+  /** The input is a random sequence of the characters that have a meaning in either format. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "WITH DELIMITER AS E'\\t' NULL AS 'N'",
+        "CSV",
+        "(FORMAT csv, ESCAPE '\\', NULL 'N', FORCE_NULL (note))",
+        "WITH CSV QUOTE 'x' FORCE NOT NULL note"
+      })
+  void copyReadsTextAsPostgresDoes(String options) throws Exception {
+    List<String> pieces =
+        List.of(
+            "\\", "\\\\", "\"", "\"\"", "N", "\\N", "n", "x", "x41", "101", ",", "\t", " ", "é",
+            "\\n", "\r", "\"\n\"");
+    String delimiter = options.contains("CSV") || options.contains("csv") ? "," : "\t";
+    SplittableRandom random = new SplittableRandom(batch);
+    try (Connection actual = node.connect();
+        Connection expected = postgres.connect("")) {
+      query(actual, "BEGIN");
+      for (int id = 0; id < 400; id++) {
+        StringBuilder line =
+            new StringBuilder(String.join(delimiter, "" + batch, "" + id, "1", ""));
+        for (int count = random.nextInt(4); count > 0; count--) {
+          line.append(pieces.get(random.nextInt(pieces.size())));
+        }
+        line.append(id % 2 == 0 ? "\n" : "\r\n");
+        String sql = "COPY items (batch, id, version, note) FROM STDIN " + options;
+        query(actual, "SAVEPOINT s");
+        long rowCount = tryCopy(actual, sql, line.toString());
+        query(actual, rowCount < 0 ? "ROLLBACK TO s; RELEASE s" : "RELEASE s");
+        assertThat(rowCount).as("%s", line).isEqualTo(tryCopy(expected, sql, line.toString()));
+      }
+      query(actual, "COMMIT");
+      assertThat(readStored(actual)).hasSizeGreaterThan(100).isEqualTo(readStored(expected));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "(FORMAT binary)", "(FORMAT csv, HEADER, DELIMITER ';')"})
+  void copyReadsWhatPostgresWrites(String options) throws Exception {
+    try (Connection actual = node.connect();
+        Connection expected = postgres.connect("")) {
+      query(
+          expected,
+          """
+          INSERT INTO items SELECT ?, n, 1, NULLIF(repeat(E'\\\\.\\n"é;', n % 4), E'\\\\.\\n"é;'), NULLIF(n / 4.0, 1) - 5,
+            DATE '1999-12-01' + n, to_timestamp(n * 1000.25), NULLIF(n % 3, 2) = 0 FROM generate_series(1, 9000) n\
+          """,
+          batch);
+      ByteArrayOutputStream output = new ByteArrayOutputStream();
+      getCopyManager(expected)
+          .copyOut(
+              "COPY (SELECT * FROM items WHERE batch = %d) TO STDOUT %s".formatted(batch, options),
+              output);
+      assertThat(output.size())
+          .as("one CopyData beyond the limit of a message")
+          .isGreaterThan(300_000);
+      CopyIn copy = getCopyManager(actual).copyIn("COPY items FROM STDIN " + options);
+      copy.writeToCopy(output.toByteArray(), 0, output.size());
+      assertThat(copy.endCopy()).isEqualTo(9_000);
+      assertThat(readStored(actual)).isEqualTo(readStored(expected));
+    }
+  }
+
+  @Test
+  void aCopyThatFailsWritesNothing() throws Exception {
+    try (Connection connection = node.connect()) {
+      String sql = "COPY items (batch, id, version) FROM STDIN";
+      String row = batch + "\t1\t1\n";
+      CopyIn copy = getCopyManager(connection).copyIn(sql);
+      copy.writeToCopy(row.getBytes(UTF_8), 0, row.length());
+      copy.cancelCopy();
+      assertThat(tryCopy(connection, sql, row + batch + "\t2\n")).isNegative();
+      assertThat(tryCopy(connection, sql, row + "\\.\n" + row)).isNegative();
+      assertThat(tryCopy(connection, sql + " (HEADER match)", "id\tbatch\tversion\n" + row))
+          .isNegative();
+      assertRefused(connection, sql + " (ON_ERROR ignore)", "0A000", "on_error");
+      assertRefused(connection, sql + " WHERE id > 1", "0A000", "WHERE");
+      assertRefused(connection, "COPY items FROM '/tmp/items.csv'", "0A000", "STDIN");
+      assertThat(readIds(connection)).isEmpty();
+      assertThat(tryCopy(connection, sql, row + "\\.\n")).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aTransactionOfDefinitionsIsOneSchemaChange() throws SQLException {
+    try (Connection connection = node.connect()) {
+      int version = node.getCluster().lake().schema().version();
+      String create =
+          "CREATE MATERIALIZED VIEW sizes AS SELECT size, COUNT(*) AS n FROM sales GROUP BY 1";
+      query(connection, "BEGIN; " + create + "; ROLLBACK");
+      assertRefused(connection, create + "; DROP MATERIALIZED VIEW missing", "22023", "missing");
+      query(connection, "BEGIN; " + create + "; ALTER TABLE sales ADD COLUMN color TEXT; COMMIT");
+      assertThat(node.getCluster().lake().schema().version()).isEqualTo(version + 1);
+      assertThat(query(connection, "SELECT SUM(n) FROM sizes")).containsExactly("10");
+      assertRefused(
+          connection,
+          "CREATE MATERIALIZED VIEW large AS SELECT size, SUM((refund + 9) * 9000000000000000000)"
+              + " AS n FROM sales GROUP BY 1",
+          "54000",
+          "view large has failed");
+      query(connection, "DROP MATERIALIZED VIEW sizes");
+      assertRefused(connection, "TABLE sizes", "42P01", "sizes");
+    }
+  }
+
+  @Test
+  void eachRoleHasThePermissionsOfTheHttpApi() throws Exception {
+    Secrets secrets = TestCredentials.createSecrets(directory, "write");
+    int port = node.listen(new TokenAuthenticator(secrets, "lake", () -> 0), null);
+    for (AccessRole role : List.of(AccessRole.WRITER, AccessRole.ANALYST, AccessRole.SELLER)) {
+      Caller caller =
+          new Caller(role, "s", role == AccessRole.SELLER ? RowFilter.parse("seller_id=1") : null);
+      String token = new Tokens(secrets).issue(caller, null, Instant.ofEpochSecond(1_000));
+      try (Connection connection = SqlNode.connect(port, "password=" + token)) {
+        assertRefused(connection, "DROP MATERIALIZED VIEW stored", "42501", "administer");
+        assertThat(query(connection, "SHOW transaction_read_only"))
+            .containsExactly(role == AccessRole.WRITER ? "off" : "on");
+        query(connection, "SET default_transaction_read_only = off");
+        if (role == AccessRole.WRITER) {
+          query(connection, formatInsert(1));
+          assertThat(query(connection, "SELECT current_user")).containsExactly("writer/s");
+          assertRefused(connection, "SELECT * FROM revenue", "42P01", "revenue");
+          assertRefused(
+              connection, "INSERT INTO items SELECT seller_id FROM revenue", "42P01", "revenue");
+        } else {
+          assertRefused(connection, formatInsert(2), "42501", "write events");
+          assertRefused(connection, "INSERT INTO missing VALUES (1)", "42501", "write events");
+          assertRefused(connection, "COPY items FROM STDIN", "42501", "write events");
+        }
+      }
+    }
+  }
+
+  private String formatInsert(int id) {
+    return "INSERT INTO items VALUES (%d, %d, 1)".formatted(batch, id);
+  }
+
+  private List<String> readStored(Connection connection) throws SQLException {
+    return query(
+        connection, "SELECT *, note IS NULL FROM stored WHERE batch = ? ORDER BY id", batch);
+  }
+
+  private List<String> readIds(Connection connection) throws SQLException {
+    return query(connection, "SELECT id FROM stored WHERE batch = ? ORDER BY id", batch);
+  }
+
+  private static CopyManager getCopyManager(Connection connection) throws SQLException {
+    return connection.unwrap(PGConnection.class).getCopyAPI();
+  }
+
+  /** Returns the number of rows, or -1 if the data is refused. */
+  private static long tryCopy(Connection connection, String sql, String data) throws IOException {
+    try {
+      return getCopyManager(connection).copyIn(sql, new ByteArrayInputStream(data.getBytes(UTF_8)));
+    } catch (SQLException e) {
+      assertThat(e.getSQLState()).as("%s", e).startsWith("22");
+      return -1;
+    }
+  }
+}
