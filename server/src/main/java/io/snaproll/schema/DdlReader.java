@@ -1,6 +1,7 @@
 package io.snaproll.schema;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ObjectArrays;
 import io.snaproll.schema.migration.Release1Statements;
 import io.snaproll.schema.syntax.ExpressionParser;
 import io.snaproll.schema.syntax.StatementText;
@@ -130,5 +131,12 @@ final class DdlReader {
         throw new SchemaException("name " + name + " is used twice");
       }
     }
+  }
+
+  /** Reads {@code command}, and VIEW or MATERIALIZED VIEW, which mean the same; or else nothing. */
+  boolean acceptViewCommand(String... command) {
+    String[] plain = ObjectArrays.concat(command, "view");
+    String[] materialized = ObjectArrays.concat(command, "materialized");
+    return tokens.acceptAll(plain) || tokens.acceptAll(ObjectArrays.concat(materialized, "view"));
   }
 }

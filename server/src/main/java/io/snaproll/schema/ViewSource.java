@@ -17,8 +17,8 @@ record ViewSource(String sql, int ddlVersion, ZoneResolver zones, ViewInputs inp
     /** Returns null, and reads nothing, if the statement is of another kind. */
     static @Nullable Prefix tryParse(DdlReader reader) {
       TokenReader tokens = reader.tokens;
-      boolean replaces = tokens.acceptAll("create", "or", "replace", "materialized", "view");
-      if (!replaces && !tokens.acceptAll("create", "materialized", "view")) {
+      boolean replaces = reader.acceptViewCommand("create", "or", "replace");
+      if (!replaces && !reader.acceptViewCommand("create")) {
         return null;
       }
       boolean skipsExisting = tokens.acceptAll("if", "not", "exists");

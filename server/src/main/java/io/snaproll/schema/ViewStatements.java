@@ -91,9 +91,9 @@ final class ViewStatements {
     if (script.version() == 0) {
       return false;
     }
-    if (tokens.acceptAll("drop", "materialized", "view")) {
+    if (reader.acceptViewCommand("drop")) {
       dropViews(reader);
-    } else if (tokens.acceptAll("alter", "materialized", "view")) {
+    } else if (reader.acceptViewCommand("alter")) {
       renameView(reader);
     } else if (tokens.acceptAll("refresh", "materialized", "view")) {
       tokens.accept("concurrently");

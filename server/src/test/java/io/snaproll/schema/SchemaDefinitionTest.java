@@ -238,7 +238,7 @@ class SchemaDefinitionTest {
           CREATE TEMPORARY TABLE u (k INT PRIMARY KEY) | TEMPORARY
           CREATE TABLE u AS SELECT 1 | AS SELECT
           CREATE TABLE T (k INT PRIMARY KEY, v INT NOT NULL) WITH (version_column = 'v') | twice
-          CREATE VIEW w AS SELECT k, SUM(v) a FROM t GROUP BY 1 | MATERIALIZED
+          CREATE TEMP VIEW w AS SELECT k, SUM(v) a FROM t GROUP BY 1 | MATERIALIZED
           CREATE MATERIALIZED VIEW w (x, y) AS SELECT k, SUM(v) a FROM t GROUP BY 1 | (x, y)
           CREATE MATERIALIZED VIEW w WITH (ttl = 'k') AS SELECT k, SUM(v) a FROM t GROUP BY 1 | ttl
           CREATE MATERIALIZED VIEW w WITH (unit_column) AS SELECT k, SUM(v) a FROM t GROUP BY 1 | syntax error

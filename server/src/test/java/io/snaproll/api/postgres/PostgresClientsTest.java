@@ -338,7 +338,7 @@ class PostgresClientsTest {
             1,1,home
             2,1,cart
             \\.
-            CREATE MATERIALIZED VIEW pages AS SELECT page, COUNT(*) AS n FROM visits GROUP BY 1;
+            CREATE VIEW pages AS SELECT page, COUNT(*) AS n FROM visits GROUP BY 1;
             INSERT INTO visits VALUES (3, 1, 'home') \\; INSERT INTO visits VALUES (4, 1, 1 / 0);
             INSERT INTO visits VALUES (5, 1, 'cart');
             DROP MATERIALIZED VIEW missing;
@@ -350,7 +350,7 @@ class PostgresClientsTest {
             """
             CREATE TABLE
             COPY 2
-            CREATE MATERIALIZED VIEW
+            CREATE VIEW
             INSERT 0 1
             .*ERROR: .*division by zero
             INSERT 0 1

@@ -287,8 +287,7 @@ class SqlWriteTest {
   void aTransactionOfDefinitionsIsOneSchemaChange() throws SQLException {
     try (Connection connection = node.connect()) {
       int version = node.getCluster().lake().schema().version();
-      String create =
-          "CREATE MATERIALIZED VIEW sizes AS SELECT size, COUNT(*) AS n FROM sales GROUP BY 1";
+      String create = "CREATE VIEW sizes AS SELECT size, COUNT(*) AS n FROM sales GROUP BY 1";
       query(connection, "BEGIN; " + create + "; ROLLBACK");
       assertRefused(connection, create + "; DROP MATERIALIZED VIEW missing", "22023", "missing");
       query(connection, "BEGIN; " + create + "; ALTER TABLE sales ADD COLUMN color TEXT; COMMIT");
@@ -300,8 +299,13 @@ class SqlWriteTest {
               + " AS n FROM sales GROUP BY 1",
           "54000",
           "view large has failed");
-      query(connection, "DROP MATERIALIZED VIEW sizes");
-      assertRefused(connection, "TABLE sizes", "42P01", "sizes");
+      query(
+          connection,
+          "CREATE OR REPLACE VIEW sizes AS SELECT size, 2 * COUNT(*) AS n FROM sales GROUP BY 1");
+      assertThat(query(connection, "SELECT SUM(n) FROM sizes")).containsExactly("20");
+      query(connection, "ALTER VIEW sizes RENAME TO doubled");
+      query(connection, "DROP VIEW doubled");
+      assertRefused(connection, "TABLE doubled", "42P01", "doubled");
     }
   }
 
