@@ -333,10 +333,92 @@ paths:
               schema: { type: string }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/rollups/{view}/changes:
+    get:
+      operationId: getChanges
+      summary: Lists the groups that differ between two snapshots, with their columns at the later one and then _deleted.
+      parameters:
+        - { name: view, in: path, required: true, schema: { type: string }, example: seller_daily_revenue }
+        - { name: from_snapshot, in: query, required: true, schema: { $ref: "#/components/schemas/Count" }, example: 0 }
+        - { name: to_snapshot, in: query, required: true, schema: { $ref: "#/components/schemas/Count" }, example: 1 }
+        - name: filters
+          in: query
+          description: The filters of a query.
+          style: form
+          explode: true
+          schema: { type: object, additionalProperties: { type: string } }
+          example: { seller_id: "42" }
+        - { name: group_by, in: query, schema: { type: string } }
+        - { name: measures, in: query, schema: { type: string } }
+        - { name: format, in: query, schema: { type: string, enum: [json, csv], default: json } }
+      responses:
+        "200":
+          description: The changed groups, in the order of their dimensions.
+          headers:
+            Snapshot-Id: { $ref: "#/components/headers/SnapshotId" }
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/AnswerSnapshot"
+                  - $ref: "#/components/schemas/Result"
+                  - type: object
+                    required: [from_snapshot_id]
+                    properties:
+                      from_snapshot_id: { $ref: "#/components/schemas/Count" }
+            text/csv:
+              schema: { type: string }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/views:
+    get:
+      operationId: listViews
+      summary: Lists the views that the caller may read, in this node's schema.
+      responses:
+        "200":
+          description: The views.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [views]
+                properties:
+                  views:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, dimensions, measures, shard_column, time_column, unit_column]
+                      properties:
+                        name: { type: string }
+                        dimensions:
+                          type: array
+                          items:
+                            type: object
+                            required: [name, type]
+                            properties:
+                              name: { type: string }
+                              type: { type: string }
+                        measures:
+                          type: array
+                          items:
+                            type: object
+                            required: [name, type, rule, has_unit]
+                            properties:
+                              name: { type: string }
+                              type: { type: string }
+                              rule: { type: string, enum: [sum, average, minimum, maximum, distinct_count, none] }
+                              has_unit: { type: boolean }
+                        shard_column: { type: [string, "null"] }
+                        time_column: { type: [string, "null"] }
+                        unit_column: { type: [string, "null"] }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/queries:
     post:
       operationId: queryPage
-      summary: Answers up to 1,000 queries at one snapshot.
+      summary: Answers up to 1,000 queries at one snapshot, and with Accept text/event-stream again whenever the answer changes.
+      parameters:
+        - { name: Last-Event-ID, in: header, description: A subscription starts at this snapshot or later., schema: { $ref: "#/components/schemas/Count" } }
       requestBody:
         required: true
         content:
@@ -368,6 +450,10 @@ paths:
                     required: [results]
                     properties:
                       results: { type: array, items: { $ref: "#/components/schemas/Result" } }
+            text/event-stream:
+              schema:
+                type: string
+                description: Each event has the snapshot as its id and the JSON answer as its data. An event of type error has a problem, and is the last.
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/sql:

@@ -3,6 +3,7 @@ package io.snaproll.client;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -10,7 +11,8 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscriber;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -75,11 +77,10 @@ final class Nodes {
 
   /** Returns the body of a 2xx response. A request with {@code queries} may go to their owner. */
   byte[] send(Request request, long deadlineNanos, Query... queries) {
-    int firstIndex =
-        routing == null ? preferredIndex : routing.chooseUrlIndex(queries).orElse(preferredIndex);
-    Call call = new Call(request, firstIndex, deadlineNanos);
+    Call call =
+        new Call(request, null, chooseFirstIndex(queries), deadlineNanos, getAttemptTimeout());
     try {
-      return call.run();
+      return (byte[]) call.run();
     } catch (Exception e) {
       // A token supplier in another JVM language can throw a checked exception.
       if (request.idempotencyKey() != null && call.mayHaveEffect) {
@@ -89,22 +90,46 @@ final class Nodes {
     }
   }
 
-  /** The attempts at one request. */
+  /** Like {@link #send}, but returns with the response's head, which {@code headTimeout} limits. */
+  InputStream openStream(
+      Request request, String mediaType, Duration headTimeout, Query... queries) {
+    return (InputStream)
+        new Call(request, mediaType, chooseFirstIndex(queries), computeDeadlineNanos(), headTimeout)
+            .run();
+  }
+
+  private int chooseFirstIndex(Query[] queries) {
+    return routing == null
+        ? preferredIndex
+        : routing.chooseUrlIndex(queries).orElse(preferredIndex);
+  }
+
+  /**
+   * The attempts at one request. Its result is a stream if it has a streamed type, else an array.
+   */
   private final class Call {
     private final Request request;
     private int firstIndex;
     private final long deadlineNanos;
-    private long attemptTimeoutNanos = settings.attemptTimeout().toNanos();
+    private final @Nullable String streamedType;
+    private long attemptTimeoutNanos;
     private boolean hasTimedOut;
     private boolean mayHaveEffect;
 
-    Call(Request request, int firstIndex, long deadlineNanos) {
+    Call(
+        Request request,
+        @Nullable String streamedType,
+        int firstIndex,
+        long deadlineNanos,
+        Duration attemptTimeout) {
+      this.streamedType = streamedType;
+      attemptTimeoutNanos = attemptTimeout.toNanos();
       this.deadlineNanos = deadlineNanos;
       this.firstIndex = firstIndex;
       this.request = request;
     }
 
-    byte[] run() {
+    Object run() {
       try {
         for (long backoffMillis = MIN_BACKOFF_MILLIS;
             ;
@@ -133,12 +158,12 @@ final class Nodes {
       }
     }
 
-    private byte[] tryEachNode() throws InterruptedException {
+    private Object tryEachNode() throws InterruptedException {
       SnaprollException failure = null;
       for (int i = 0; i < settings.urls().size() && (i == 0 || !isPastDeadline()); i++) {
         int index = (firstIndex + i) % settings.urls().size();
         try {
-          byte[] body = tryNode(settings.urls().get(index));
+          Object body = tryNode(settings.urls().get(index));
           preferredIndex = index;
           return body;
         } catch (SnaprollException e) {
@@ -161,11 +186,11 @@ final class Nodes {
       return System.nanoTime() - deadlineNanos > 0;
     }
 
-    private byte[] tryNode(URI url) throws InterruptedException {
+    private Object tryNode(URI url) throws InterruptedException {
       // HttpRequest's own timeout ends with the response's head.
-      Future<HttpResponse<byte[]>> pending =
-          settings.httpClient().sendAsync(buildRequest(url), BodyHandlers.ofByteArray());
-      HttpResponse<byte[]> response;
+      Future<HttpResponse<Object>> pending =
+          settings.httpClient().sendAsync(buildRequest(url), this::createBodySubscriber);
+      HttpResponse<Object> response;
       try {
         response = pending.get(attemptTimeoutNanos, TimeUnit.NANOSECONDS);
       } catch (ExecutionException | TimeoutException e) {
@@ -185,6 +210,12 @@ final class Nodes {
       throw readProblem(url, response);
     }
 
+    private BodySubscriber<Object> createBodySubscriber(HttpResponse.ResponseInfo head) {
+      return streamedType != null && head.statusCode() / 100 == 2
+          ? BodySubscribers.mapping(BodySubscribers.ofInputStream(), stream -> stream)
+          : BodySubscribers.mapping(BodySubscribers.ofByteArray(), bytes -> bytes);
+    }
+
     private HttpRequest buildRequest(URI url) {
       HttpRequest.Builder builder =
           HttpRequest.newBuilder(URI.create(url + request.path()))
@@ -192,6 +223,9 @@ final class Nodes {
       String token = settings.tokenSupplier().get();
       if (token != null) {
         builder.header("Authorization", "Bearer " + token);
+      }
+      if (streamedType != null) {
+        builder.header("Accept", streamedType);
       }
       if (request.idempotencyKey() != null) {
         builder.header("Idempotency-Key", encodeKey(request.idempotencyKey()));
@@ -221,13 +255,13 @@ final class Nodes {
   }
 
   /** A proxy in front of the nodes answers in a format of its own. */
-  private static SnaprollException readProblem(URI url, HttpResponse<byte[]> response) {
+  private static SnaprollException readProblem(URI url, HttpResponse<Object> response) {
     if (response
         .headers()
         .firstValue("Content-Type")
         .orElse("")
         .equals("application/problem+json")) {
-      JsonNode problem = Json.MAPPER.readTree(response.body());
+      JsonNode problem = Json.MAPPER.readTree((byte[]) response.body());
       return new SnaprollException(
           problem.path("code").asString(), problem.path("detail").asString(), null);
     }

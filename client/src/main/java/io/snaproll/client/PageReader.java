@@ -28,13 +28,17 @@ final class PageReader {
   /** {@code selectorName} is the field that chooses the snapshot. */
   static Answer readPage(
       Nodes nodes, String selectorName, Object selector, Query[] queries, long deadlineNanos) {
+    return parseAnswer(
+        nodes.send(createRequest(selectorName, selector, queries), deadlineNanos, queries));
+  }
+
+  static Nodes.Request createRequest(String selectorName, Object selector, Query[] queries) {
     List<String> queryTexts = Arrays.stream(queries).map(Query::toString).toList();
-    byte[] body =
-        nodes.send(
-            Nodes.Request.ofJson(
-                "POST", "/v1/queries", Map.of(selectorName, selector, "queries", queryTexts)),
-            deadlineNanos,
-            queries);
+    return Nodes.Request.ofJson(
+        "POST", "/v1/queries", Map.of(selectorName, selector, "queries", queryTexts));
+  }
+
+  static Answer parseAnswer(byte[] body) {
     PageBody page = Json.MAPPER.readValue(body, PageBody.class);
     return new Answer(
         page.snapshotId(),

@@ -89,6 +89,12 @@ public final class Query {
     return text.substring(0, text.length() - 1);
   }
 
+  /** Returns the path of this query's changes, ready for a further parameter. */
+  String formatChangesPath() {
+    int viewEnd = text.indexOf('?');
+    return "/v1/rollups/" + text.substring(0, viewEnd) + "/changes" + text.substring(viewEnd);
+  }
+
   /** Returns the value of {@code dimension}, if this query is of {@code view} and names one. */
   @Nullable String findSingleValue(String view, String dimension) {
     String viewPrefix = encode(view) + "?";

@@ -46,6 +46,14 @@ public final class Row {
     return text == null ? null : LocalDate.parse(text);
   }
 
+  public @Nullable Boolean getBoolean(String column) {
+    return switch (getValue(column)) {
+      case null -> null;
+      case Boolean value -> value;
+      default -> throw new IllegalArgumentException("column " + column + " is not a boolean");
+    };
+  }
+
   private @Nullable Object getValue(String column) {
     int index = columns.indexOf(column);
     if (index < 0) {

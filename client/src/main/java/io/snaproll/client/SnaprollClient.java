@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,24 @@ public final class SnaprollClient {
   /** Answers {@code queries} at the snapshot of a tag, such as {@code daily-2027-01-06}. */
   public Answer queryAtTag(String tag, Query... queries) {
     return PageReader.readPage(readNodes, "tag", tag, queries);
+  }
+
+  /**
+   * Subscribes to a page. Its first answer includes this session's writes, and later calls of
+   * {@link #query} are at or after every answer that it has received.
+   */
+  public Subscription subscribe(Query... queries) {
+    return Subscription.open(readNodes, queries, sessionToken);
+  }
+
+  /**
+   * Passes each group of {@code query} that differs between two snapshots, with its values at the
+   * later one and the column {@code _deleted}. A failure after the first row is not retried:
+   * discard the rows, and call again.
+   */
+  public void readChanges(
+      Query query, long fromSnapshotId, long toSnapshotId, Consumer<Row> consumer) {
+    ChangeReader.readChanges(readNodes, query, fromSnapshotId, toSnapshotId, consumer);
   }
 
   /** Pins the newest snapshot. */

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -323,6 +324,54 @@ class SnaprollClientTest {
     }
     waitUntilExpired(client, pin.snapshotId());
     assertRefusal(() -> client.createPin(pin.snapshotId()), "snapshot_expired", "expired");
+  }
+
+  @Test
+  void subscriptionFollowsWritesAcrossTheFailureOfItsNode() throws Exception {
+    SnaprollClient client = configureClient().build();
+    client.write("orders", List.of(new Order("pushed", 20, 100)));
+    Subscription subscription = client.subscribe(queryTotal(20));
+    try (subscription) {
+      long snapshotId = -1;
+      for (int nodeIndex = -1; nodeIndex < 2; nodeIndex++) {
+        if (nodeIndex >= 0) {
+          cluster.getNode(nodeIndex).killProcess();
+          cluster.getNode(nodeIndex).startProcess();
+          cluster.waitUntilReady();
+        }
+        long expectedCents = 101L + nodeIndex;
+        client.write("orders", List.of(new Order("pushed", 20, expectedCents)));
+        Answer answer;
+        do {
+          answer = subscription.pollAnswer(Duration.ofSeconds(60)).orElseThrow();
+          assertThat(answer.snapshotId()).isGreaterThan(snapshotId);
+          snapshotId = answer.snapshotId();
+        } while (getNetCents(answer) != expectedCents);
+      }
+    }
+    assertThatThrownBy(() -> subscription.pollAnswer(Duration.ZERO)).hasMessageContaining("closed");
+    assertRefusal(() -> client.subscribe(Query.from("unknown")), "not_found", "view=unknown");
+  }
+
+  @Test
+  void readsTheChangesBetweenTwoPins() {
+    SnaprollClient client = configureClient().build();
+    client.write("orders", List.of(new Order("moved", 21, 100), new Order("kept", 22, 5)));
+    Query query = Query.from("seller_daily_revenue").whereIn("seller_id", List.of(21, 22, 23));
+    List<Row> rows = new ArrayList<>();
+    try (Pin from = client.createPin()) {
+      client.write("orders", List.of(new Order("moved", 23, 100)));
+      try (Pin to = client.createPin()) {
+        client.readChanges(query, from.snapshotId(), to.snapshotId(), rows::add);
+        assertRefusal(
+            () -> client.readChanges(query.limit(1), from.snapshotId(), to.snapshotId(), _ -> {}),
+            "invalid_request",
+            "limit");
+      }
+    }
+    assertThat(rows).extracting(row -> row.getLong("seller_id")).containsExactly(21L, 23L);
+    assertThat(rows).extracting(row -> row.getLong("net_cents")).containsExactly(null, 100L);
+    assertThat(rows).extracting(row -> row.getBoolean("_deleted")).containsExactly(true, false);
   }
 
   private static void waitUntilExpired(SnaprollClient client, long snapshotId) {

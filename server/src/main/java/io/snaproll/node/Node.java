@@ -294,6 +294,11 @@ public final class Node {
     cluster.beginShutdown();
   }
 
+  /** Returns whether the node is drained or shutting down. */
+  public boolean isLeaving() {
+    return stopping || cluster.ownMembership().isDrained();
+  }
+
   private boolean isActiveMember() {
     return !stopping
         && cluster.ownMembership().isActingMember()

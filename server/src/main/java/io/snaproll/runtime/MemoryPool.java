@@ -23,6 +23,9 @@ public enum MemoryPool {
   /** The rows of sellers' queries, until they are sent. */
   SELLER_QUERIES(1.0 / 64, 1.0 / 4, 1),
 
+  /** The queries and the unsent events of subscriptions, until they end. */
+  SUBSCRIPTIONS(1.0 / 128, 1.0 / 4, 3),
+
   /** The rows of other callers' scans, exports and SQL, until they are sent. */
   QUERIES(1.0 / 16, 1.0 / 2, 3);
 

@@ -8,6 +8,7 @@ import io.snaproll.common.Json;
 import io.snaproll.common.RequestException;
 import io.snaproll.runtime.WorkLimits;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,12 @@ record ApiResponse(
   interface BodyStream {
     /** Writes the next part of the body, and returns whether another follows. */
     boolean writeChunk(ByteBuf target);
+  }
+
+  /** A stream whose chunks are small, and arrive over time. The event loop writes them. */
+  interface PushedStream extends BodyStream {
+    /** Submits {@code chunkWriter} to {@code executor} once, when a chunk is ready. */
+    void awaitChunk(Executor executor, Runnable chunkWriter);
   }
 
   /** An RFC 9457 problem. */

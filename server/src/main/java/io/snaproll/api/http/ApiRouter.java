@@ -41,6 +41,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps each method and path of the HTTP API to its endpoint, and decides from the head alone
@@ -88,6 +89,7 @@ public final class ApiRouter {
   private final SqlService sqlService;
   private final MemoryAccount memory;
   private final Route rollupRoute;
+  private final Route changesRoute;
   private final Route pageRoute;
   private final List<Route> routes;
   private final RequestMetrics requestMetrics;
@@ -127,7 +129,8 @@ public final class ApiRouter {
             cluster.lake(),
             cluster.log(),
             cluster.proposer(),
-            cluster.peers());
+            cluster.peers(),
+            createSubscriptionEndpoint(node, metrics, authenticator));
     SnapshotEndpoints snapshots =
         new SnapshotEndpoints(
             cluster.environment(), cluster.lake(), cluster.log(), cluster.proposer());
@@ -170,9 +173,23 @@ public final class ApiRouter {
             (request, _) ->
                 queries.getRollup(
                     request, request.head().uri().substring(ROLLUPS_PREFIX.length())));
+    changesRoute =
+        new Route(
+            GET,
+            ROLLUPS_PREFIX + "*" + ChangeEndpoint.PATH_SUFFIX,
+            QUERY,
+            (request, _) -> queries.getChanges(request));
     routes =
         List.of(
             rollupRoute,
+            changesRoute,
+            new Route(
+                GET,
+                "/v1/views",
+                QUERY,
+                (request, _) ->
+                    ViewEndpoint.listViews(lake.schema(), request.caller(), request.context().get())
+                        .toFuture()),
             pageRoute,
             new Route(POST, SQL_PATH, QUERY, (request, _) -> sql.postSql(request)),
             new Route(
@@ -278,6 +295,28 @@ public final class ApiRouter {
                 "/metrics",
                 READ_METRICS,
                 (request, _) -> metrics.scrape(request.context().get())));
+  }
+
+  private static @Nullable SubscriptionEndpoint createSubscriptionEndpoint(
+      Node node, NodeMetrics metrics, HttpAuthenticator authenticator) {
+    Cluster cluster = node.getCluster();
+    return node.findServe()
+        .map(
+            serve ->
+                new SubscriptionEndpoint(
+                    cluster.environment(),
+                    cluster.memory(),
+                    authenticator,
+                    serve,
+                    new NodePageSource(
+                        node,
+                        serve,
+                        cluster.log(),
+                        cluster.self().nodeId(),
+                        cluster.environment()::monotonicMillis),
+                    metrics.getSubscriptionStatistics(),
+                    cluster.lake().config().shardCount()))
+        .orElse(null);
   }
 
   /** For a handler that decides from the log's state what to write. */
@@ -404,7 +443,8 @@ public final class ApiRouter {
   Admission admit(HttpRequest head) {
     HttpMethod method = head.method().equals(HEAD) ? GET : head.method();
     if (method.equals(GET) && head.uri().startsWith(ROLLUPS_PREFIX)) {
-      return accept(authenticator.authenticate(head.headers()), rollupRoute, "");
+      Route route = ChangeEndpoint.matchesUri(head.uri()) ? changesRoute : rollupRoute;
+      return accept(authenticator.authenticate(head.headers()), route, "");
     }
     ApiResponse preflight = corsPolicy.answerPreflight(head);
     if (preflight != null) {

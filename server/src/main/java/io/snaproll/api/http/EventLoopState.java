@@ -20,17 +20,17 @@ public record EventLoopState(
     EventLoopQuota quota,
     ResponseHeads heads,
     RequestBatch batch,
+    Executor pushQueue,
     AtomicInteger activeRequestCount) {
   static EventLoopState start(EventExecutor eventLoop, Environment environment) {
     eventLoop.execute(ThreadPriority::shortenCurrentTimeSlice);
     LoadShedder shedder = new LoadShedder(environment::monotonicMillis);
     // A scheduled task, unlike a submitted one, waits for the next poll of the sockets.
-    EventLoopQuota quota =
-        new EventLoopQuota(
-            environment::monotonicMillis,
-            task -> {
-              var _ = eventLoop.schedule(task, 0, TimeUnit.NANOSECONDS);
-            });
+    Executor nextIteration =
+        task -> {
+          var _ = eventLoop.schedule(task, 0, TimeUnit.NANOSECONDS);
+        };
+    EventLoopQuota quota = new EventLoopQuota(environment::monotonicMillis, nextIteration);
     ResponseHeads heads = new ResponseHeads();
     Runnable probe =
         () -> {
@@ -43,7 +43,13 @@ public record EventLoopState(
             probe, 0, LoadShedder.PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     Executor executor = Sockets.toExecutor(eventLoop);
     return new EventLoopState(
-        executor, shedder, quota, heads, new RequestBatch(executor), new AtomicInteger());
+        executor,
+        shedder,
+        quota,
+        heads,
+        new RequestBatch(executor),
+        new PushQueue(Sockets.toExecutor(nextIteration)),
+        new AtomicInteger());
   }
 
   public boolean shouldRefuseQuery() {

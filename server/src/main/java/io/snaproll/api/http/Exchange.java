@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.snaproll.access.RequestOwners;
 import io.snaproll.api.http.ApiResponse.BodyStream;
+import io.snaproll.api.http.ApiResponse.PushedStream;
 import io.snaproll.api.http.ApiRouter.Accepted;
 import io.snaproll.api.http.ApiRouter.Admission;
 import io.snaproll.api.http.ApiRouter.Answered;
@@ -186,6 +187,12 @@ abstract class Exchange {
       return;
     }
     recordProgress();
+    if (stream instanceof PushedStream pushed) {
+      // Such a stream has a reservation of its own, from a pool that is sized for its lifetime.
+      resources.releaseOverhead();
+      pushed.awaitChunk(connection.eventLoop.pushQueue(), () -> sendPushedChunk(pushed));
+      return;
+    }
     ByteBuf chunk = ResponseBuffers.allocateChunk();
     var _ =
         connection
@@ -205,6 +212,17 @@ abstract class Exchange {
                   connection.resumeProcessing();
                 },
                 connection.eventLoop.executor());
+  }
+
+  private void sendPushedChunk(PushedStream stream) {
+    if (state == State.SENDING) {
+      ByteBuf chunk = ResponseBuffers.allocateBody(ByteBufAllocator.DEFAULT);
+      remainingBody = stream.writeChunk(chunk) ? stream : null;
+      if (writeChunk(chunk)) {
+        continueSending();
+      }
+      connection.resumeProcessing();
+    }
   }
 
   final void recordProgress() {

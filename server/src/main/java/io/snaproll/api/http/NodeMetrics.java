@@ -19,6 +19,7 @@ import io.snaproll.node.Node;
 import io.snaproll.node.NodeSourceLake;
 import io.snaproll.query.coordinate.ServeService;
 import io.snaproll.query.coordinate.ShardLocator;
+import io.snaproll.query.push.SubscriptionStatistics;
 import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.View;
@@ -48,6 +49,7 @@ public final class NodeMetrics {
   private final Cluster cluster;
   private final ShardLocator shardLocator;
   private final RequestMetrics requestMetrics;
+  private final SubscriptionStatistics subscriptionStatistics = new SubscriptionStatistics();
   private final Executor executor;
 
   public NodeMetrics(Node node, Path dataDirectory, PrometheusRegistry registry) {
@@ -90,6 +92,10 @@ public final class NodeMetrics {
 
   public RequestMetrics getRequestMetrics() {
     return requestMetrics;
+  }
+
+  SubscriptionStatistics getSubscriptionStatistics() {
+    return subscriptionStatistics;
   }
 
   CompletableFuture<ApiResponse> scrape(WorkLimits limits) {
@@ -261,6 +267,16 @@ public final class NodeMetrics {
         "rollup_slices",
         "Totals and sellers that this node copies from other nodes' shards",
         serve::countSlices);
+    addGauge(
+        "subscriptions",
+        "Open subscriptions",
+        () -> (double) subscriptionStatistics.getSubscriptionCount());
+    addCounter(
+        "subscription_reads", "Reads of subscribed pages", subscriptionStatistics::getReadCount);
+    addCounter(
+        "subscription_versions",
+        "Changed answers that were offered to subscribers",
+        subscriptionStatistics::getVersionCount);
     addCounter("remote_reads", "Requests for other nodes' shards", serve::getRemoteReadCount);
     addGauge(
         "rollup_bytes", "Heap of this node's shards", () -> (double) serve.estimateSizeBytes());

@@ -38,6 +38,10 @@ final class QueryEndpoints {
   private final LogFollower log;
   private final Proposer proposer;
   private final Peers peers;
+  private final ChangeEndpoint changes = new ChangeEndpoint(this::createPin);
+
+  /** Null on a node without the serve role. */
+  private final @Nullable SubscriptionEndpoint subscriptions;
 
   QueryEndpoints(
       Node node,
@@ -45,7 +49,9 @@ final class QueryEndpoints {
       Lake lake,
       LogFollower log,
       Proposer proposer,
-      Peers peers) {
+      Peers peers,
+      @Nullable SubscriptionEndpoint subscriptions) {
+    this.subscriptions = subscriptions;
     this.node = node;
     this.environment = environment;
     this.lake = lake;
@@ -60,6 +66,16 @@ final class QueryEndpoints {
         .run(request.eventLoop(), () -> readRollup(serve, request, queryText));
   }
 
+  CompletableFuture<ApiResponse> getChanges(ApiRequest request) {
+    ServeService serve = node.getServe();
+    return node.getSchemaRetry().run(request.eventLoop(), () -> changes.getChanges(serve, request));
+  }
+
+  private RequestPin createPin(ApiRequest request, ReadOptions options) {
+    return new RequestPin(
+        environment, lake, log, proposer, peers, request.caller(), options, request.eventLoop());
+  }
+
   private CompletableFuture<ApiResponse> readRollup(
       ServeService serve, ApiRequest request, String queryText) {
     Query query = serve.parse(request.caller(), queryText);
@@ -72,15 +88,7 @@ final class QueryEndpoints {
     }
     if (query.options().csv()) {
       RequestContext context = request.context().get();
-      return new RequestPin(
-              environment,
-              lake,
-              log,
-              proposer,
-              peers,
-              request.caller(),
-              query.options(),
-              request.eventLoop())
+      return createPin(request, query.options())
           .runRead(
               listener ->
                   serve.read(
@@ -101,7 +109,7 @@ final class QueryEndpoints {
     return node.getSchemaRetry().run(request.eventLoop(), () -> readPage(serve, request, body));
   }
 
-  private static CompletableFuture<ApiResponse> readPage(
+  private CompletableFuture<ApiResponse> readPage(
       ServeService serve, ApiRequest request, JsonNode body) {
     List<String> queryTexts = readQueryTexts(body.path("queries"));
     List<Query> queries = new ArrayList<>();
@@ -117,6 +125,9 @@ final class QueryEndpoints {
       }
     }
     ReadOptions options = readOptions(body, minSnapshot);
+    if (subscriptions != null && SubscriptionEndpoint.isSubscription(request.head())) {
+      return subscriptions.subscribe(request, queries, options);
+    }
     return serve.readAndEncode(
         queries,
         options,

@@ -30,6 +30,8 @@ final class Export {
   /** The rows of a stream that one task copies, after which other scans get a turn. */
   private static final long STREAMED_RUN_ROW_COUNT = 1_000_000;
 
+  private static final long MAX_KEPT_BYTES = 256 * 1024;
+
   /** Reads one query, and fails with UNPROCESSABLE if it has too many rows. */
   interface Reader {
     CompletableFuture<Answer> read(Query query, ReadOptions options, RequestContext context);
@@ -67,6 +69,31 @@ final class Export {
     SpillFile file = new SpillFile(query, directory, context);
     context.addCancelListener(_ -> file.close());
     return file;
+  }
+
+  /**
+   * Returns the rows of a finished export in a form that takes little memory until {@code context}
+   * ends. If it copies them to a file, it closes {@code resultContext}, which reserved them.
+   */
+  static CompletableFuture<QueryResult> spillResult(
+      Query query,
+      QueryResult result,
+      ScanPool scanPool,
+      Path directory,
+      RequestContext resultContext,
+      RequestContext context) {
+    if (result.getSource() != null
+        || result.getOrderedRows().rows().sizeBytes() <= MAX_KEPT_BYTES) {
+      return CompletableFuture.completedFuture(result);
+    }
+    SpillFile file = createSpillFile(query, directory, context);
+    return scanPool.runLongScan(
+        context,
+        _ -> {
+          file.appendRun(result.getOrderedRows());
+          resultContext.close();
+          return QueryResult.ofSource(query, file);
+        });
   }
 
   CompletableFuture<Answer> start() {

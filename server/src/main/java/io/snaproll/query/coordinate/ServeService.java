@@ -291,6 +291,28 @@ public final class ServeService {
         .thenApply(answer -> encoder.apply(answer, () -> context));
   }
 
+  /** See {@link Export#spillResult}. */
+  public CompletableFuture<QueryResult> spillExport(
+      Query query, QueryResult result, RequestContext resultContext, RequestContext context) {
+    return Export.spillResult(
+        query, result, getScanPool(), environment.temporaryDirectory(), resultContext, context);
+  }
+
+  /** Returns whether each query's view exists for its caller, and is exact at that snapshot. */
+  public boolean canRead(List<Query> queries, long snapshotId) {
+    return views.canRead(queries, snapshotId);
+  }
+
+  /** Returns the snapshot of this node's shards or, if it has none, that of its peers. */
+  public long getServedSnapshotId() {
+    long snapshotId = replicator.getServed().snapshotId();
+    return snapshotId >= 0 ? snapshotId : locator.getVisibleSnapshotId();
+  }
+
+  public void addChangeListener(ShardReplicator.ChangeListener listener) {
+    replicator.addChangeListener(listener);
+  }
+
   public ScanPool getScanPool() {
     return readContext.scanPool();
   }

@@ -146,6 +146,13 @@ abstract sealed class RowFormatter permits JsonWriter, CsvWriter {
     return end > start ? end : formatTime(type, slot, time, start);
   }
 
+  /** Appends one value and a comma. */
+  final void appendCell(ColumnType type, DimensionValue value) {
+    reserve(MAX_CELL_LENGTH);
+    appendValue(type, value);
+    appendByte(',');
+  }
+
   final void appendByte(int value) {
     reserve(1);
     buffer[length++] = (byte) value;

@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -44,6 +45,15 @@ public final class ShardReplicator implements ShardReplay.Listener {
   /** Leaves time to discover the peers, and to measure the disk after a restore. */
   private static final long TAKEOVER_DELAY_MILLIS = 2_000;
 
+  /**
+   * Gets the chunks of all shards on the apply executor, before their snapshot is served. It may
+   * get a snapshot twice, in part or not at all, and must not block.
+   */
+  public interface ChangeListener {
+    void addChunks(long snapshotId, ChangeFeed.Chunks chunks);
+  }
+
+  private final List<ChangeListener> changeListeners = new CopyOnWriteArrayList<>();
   private final ShardReplay.Context context;
   private final Environment environment;
   private final Lake lake;
@@ -120,6 +130,10 @@ public final class ShardReplicator implements ShardReplay.Listener {
     return served;
   }
 
+  public void addChangeListener(ChangeListener listener) {
+    changeListeners.add(listener);
+  }
+
   public SnapshotWaiters getWaiters() {
     return waiters;
   }
@@ -154,6 +168,7 @@ public final class ShardReplicator implements ShardReplay.Listener {
   public void onChunks(long snapshotId, ChangeFeed.Chunks chunks) {
     slices.removeDroppedViews(lake.schema());
     slices.addChunks(snapshotId, chunks.changes(), chunks.endsSnapshot());
+    changeListeners.forEach(listener -> listener.addChunks(snapshotId, chunks));
   }
 
   @Override

@@ -118,7 +118,8 @@ class LongReadTest {
                 node.getNode().getCluster().lake(),
                 node.getNode().getCluster().log(),
                 node.getNode().getCluster().proposer(),
-                node.getNode().getCluster().peers())
+                node.getNode().getCluster().peers(),
+                null)
             .getRollup(createRequest(""), "totals?format=csv&order_by=-row_count");
 
     // These steps split the export and read its first partition.
