@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 @ChannelHandler.Sharable
 public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimiter.class);
+  private static final long MIN_RESERVED_DESCRIPTOR_COUNT = 4_096;
   private static final long MAX_RESERVED_DESCRIPTOR_COUNT = 8_192;
 
   /** An idle connection takes about an eighth of this. */
@@ -77,7 +78,9 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     long count = heapBytes / HEAP_BYTES_PER_CONNECTION;
     if (system != null) {
       long freeCount = system.getMaxFileDescriptorCount() - initialDescriptorCount;
-      count = Math.min(count, freeCount - Math.min(freeCount / 2, MAX_RESERVED_DESCRIPTOR_COUNT));
+      long reservedCount =
+          Math.clamp(freeCount / 4, MIN_RESERVED_DESCRIPTOR_COUNT, MAX_RESERVED_DESCRIPTOR_COUNT);
+      count = Math.min(count, freeCount - Math.min(freeCount / 2, reservedCount));
     }
     return Math.clamp(count, CLOSED_SHARE_DIVISOR, Integer.MAX_VALUE / 4);
   }

@@ -42,8 +42,9 @@ final class EventEncoder {
   }
 
   /** A comment, which a client that knows only events ignores. */
-  static byte[] encodeHeartbeat(long stalenessMillis) {
-    return (": staleness_ms=" + stalenessMillis + "\n\n").getBytes(ISO_8859_1);
+  static byte[] encodeHeartbeat(long snapshotId, long stalenessMillis) {
+    return (": snapshot_id=" + snapshotId + " staleness_ms=" + stalenessMillis + "\n\n")
+        .getBytes(ISO_8859_1);
   }
 
   static byte[] encodeError(RequestException error) {

@@ -50,9 +50,9 @@ final class EventStream implements ApiResponse.PushedStream, Subscriber {
   }
 
   @Override
-  public synchronized void offerHeartbeat(long stalenessMillis) {
+  public synchronized void offerHeartbeat(long snapshotId, long stalenessMillis) {
     if (unsentEvent == null) {
-      setEvent(EventEncoder.encodeHeartbeat(stalenessMillis), false);
+      setEvent(EventEncoder.encodeHeartbeat(snapshotId, stalenessMillis), false);
     }
   }
 

@@ -12,6 +12,7 @@ import io.snaproll.query.plan.ResultColumn;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.Measure;
 import java.math.BigDecimal;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -29,6 +30,8 @@ public final class ChangedRowWriter {
   /** Ends a chunk that has few differences, so that other streams get the thread. */
   private static final int MAX_CHUNK_COMPARISON_COUNT = 100_000;
 
+  private static final Comparator<@Nullable BigDecimal> DECIMAL_ORDER =
+      Comparator.nullsLast(Comparator.naturalOrder());
   private static final byte[] DELETED_COLUMN = "_deleted".getBytes(UTF_8);
   private static final byte[] TRUE = "true".getBytes(UTF_8);
   private static final byte[] FALSE = "false".getBytes(UTF_8);
@@ -142,12 +145,12 @@ public final class ChangedRowWriter {
     for (Measure measure : measures) {
       long oldValue = oldBatch.getUnscaledValue(oldRows.row, measure);
       long newValue = newBatch.getUnscaledValue(newRows.row, measure);
-      boolean isEqual =
-          oldValue != ResultRows.NO_LONG && newValue != ResultRows.NO_LONG
-              ? oldValue == newValue
-              : Objects.equals(
-                  oldBatch.getDecimal(oldRows.row, measure),
-                  newBatch.getDecimal(newRows.row, measure));
+      boolean isEqual = oldValue == newValue;
+      if (oldValue == ResultRows.NO_LONG || newValue == ResultRows.NO_LONG) {
+        BigDecimal oldDecimal = oldBatch.getDecimal(oldRows.row, measure);
+        BigDecimal newDecimal = newBatch.getDecimal(newRows.row, measure);
+        isEqual = Objects.compare(oldDecimal, newDecimal, DECIMAL_ORDER) == 0;
+      }
       if (!isEqual) {
         return false;
       }

@@ -227,9 +227,9 @@ final class PageRefresher {
                     .formatted(MAX_QUEUE_MILLIS)));
         continue;
       }
+      long equalId = page.findEqualSnapshotId(recordedSnapshotId);
       long stalenessMillis =
-          stalenessBySnapshotId.computeIfAbsent(
-              page.findEqualSnapshotId(recordedSnapshotId), source::getStalenessMillis);
+          stalenessBySnapshotId.computeIfAbsent(equalId, source::getStalenessMillis);
       // In an outage of the lake such a read succeeds, so the default limit is tested less often.
       boolean isStale =
           stalenessMillis > page.key.maxStalenessMillis().orElse(DEFAULT_MAX_STALENESS_MILLIS)
@@ -239,8 +239,14 @@ final class PageRefresher {
         requestRead(page);
       }
       for (Subscription subscription : page.subscriptions) {
-        subscription.offerHeartbeatIfIdle(
-            stalenessMillis, HEARTBEAT_INTERVAL_MILLIS - SWEEP_INTERVAL_MILLIS, nowMillis);
+        // One that began before the page's last read has another answer until the next.
+        if (subscription.getSnapshotId() >= page.getSnapshotId()) {
+          subscription.offerHeartbeatIfIdle(
+              equalId,
+              stalenessMillis,
+              HEARTBEAT_INTERVAL_MILLIS - SWEEP_INTERVAL_MILLIS,
+              nowMillis);
+        }
       }
     }
   }

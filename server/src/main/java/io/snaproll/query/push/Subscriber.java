@@ -7,8 +7,8 @@ public interface Subscriber {
   /** Snapshots ascend from call to call. The subscriber may discard a version that is unsent. */
   void offerVersion(PageVersion version);
 
-  /** Reports that the last offered version was still the answer {@code stalenessMillis} ago. */
-  void offerHeartbeat(long stalenessMillis);
+  /** Reports that the last offered version is also the answer at {@code snapshotId}. */
+  void offerHeartbeat(long snapshotId, long stalenessMillis);
 
   /** This is the last call. */
   void endWithError(RequestException error);

@@ -42,10 +42,12 @@ final class Subscription {
     return true;
   }
 
-  void offerHeartbeatIfIdle(long stalenessMillis, long minIdleMillis, long nowMillis) {
+  void offerHeartbeatIfIdle(
+      long equalSnapshotId, long stalenessMillis, long minIdleMillis, long nowMillis) {
     if (nowMillis - offerMillis >= minIdleMillis) {
       offerMillis = nowMillis;
-      subscriber.offerHeartbeat(stalenessMillis);
+      snapshotId = Math.max(snapshotId, equalSnapshotId);
+      subscriber.offerHeartbeat(snapshotId, stalenessMillis);
     }
   }
 }

@@ -100,7 +100,10 @@ final class SubscriptionEndpointTest {
       readAnswer(changed.getLast());
     }
     // The first heartbeat follows any read that a subscription's start has caused.
-    assertThat(readChunk(changed.getLast())).matches(": staleness_ms=\\d+\n\n");
+    long unrelatedId = server.commitSale(1, 99, 1);
+    String[] heartbeat = readChunk(changed.getLast()).split("[ =\n]", -1);
+    assertThat(heartbeat).startsWith(":", "snapshot_id").contains("staleness_ms");
+    assertThat(Long.parseLong(heartbeat[2])).isGreaterThanOrEqualTo(unrelatedId);
     long readCount = server.statistics.getReadCount();
 
     server.commitSale(0, 0, 5);
