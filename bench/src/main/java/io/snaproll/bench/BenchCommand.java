@@ -33,7 +33,8 @@ import picocli.CommandLine.Spec;
       EventsCommand.class,
       TilesCommand.class,
       ReportCommand.class,
-      FixedBodyServer.class
+      FixedBodyServer.class,
+      SubscribersCommand.class
     })
 final class BenchCommand implements Callable<Integer> {
   @Spec
@@ -175,6 +176,9 @@ final class BenchCommand implements Callable<Integer> {
 
   @Mixin private final TailDrillOptions tailOptions = new TailDrillOptions();
 
+  @Mixin
+  private final SubscriptionLoad.Options subscriptionOptions = new SubscriptionLoad.Options();
+
   @Option(names = "--skip-verify", description = "Does not run verify at the end.")
   private boolean skipsVerify;
 
@@ -202,6 +206,7 @@ final class BenchCommand implements Callable<Integer> {
     validateOptions();
     validateTailOptions();
     validateNormalizedOptions();
+    validateSubscriptionOptions();
     PrintWriter out = spec.commandLine().getOut();
     Marketplace.Definition definition = marketplaceOptions.createDefinition(spec);
     out.printf(
@@ -368,7 +373,26 @@ final class BenchCommand implements Callable<Integer> {
 
   /** The shipped configuration of HAProxy needs TLS. */
   private boolean isSecured() {
-    return marketplaceOptions.isProduction() || !tailOptions.drills.isEmpty();
+    return marketplaceOptions.isProduction()
+        || !tailOptions.drills.isEmpty()
+        || subscriptionOptions.subscriptionCount > 0;
+  }
+
+  private void validateSubscriptionOptions() {
+    requireOption(
+        subscriptionOptions.subscriptionCount == 0
+            || (serverKind == Server.Kind.SNAPROLL
+                && !marketplaceOptions.isNormalized()
+                && clusterOptions.nodeCount == LoadBalancer.NODE_COUNT
+                && nodeUrls.isEmpty()
+                && queryRate != null
+                && eventOptions.eventRate > 0
+                && drills.isEmpty()
+                && tailOptions.drills.isEmpty()
+                && ProcessGroup.isOnPath("haproxy")
+                && (lake != null || ProcessGroup.isOnPath("minio"))),
+        "--subscriptions needs --query-rate, events, three local nodes of snaproll, and haproxy and"
+            + " minio on the PATH; it excludes drills and --workload=normalized");
   }
 
   private void validateNormalizedOptions() {
@@ -514,6 +538,13 @@ final class BenchCommand implements Callable<Integer> {
       out.printf("%nwarm-up at %,d queries/s%n", warmUpRate);
       server.warmUp(
           workload, warmUpDuration, () -> runner.runStep(warmUpRate, warmUpDuration, Mode.HOLD));
+      if (subscriptionOptions.subscriptionCount > 0) {
+        return new SubscriptionLoad(subscriptionOptions, workload, (SnaprollServer) server, random)
+            .measureSteps(
+                clusterOptions,
+                title -> runner.reportStep(title, warmUpRate, stepDuration, Mode.HOLD),
+                out);
+      }
       if (tailRunner != null) {
         return tailRunner.runDrills(tailOptions.drills, queryLoad, out);
       }

@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Sends the history, then live events on a fixed schedule or in a closed loop. Each scheduled
@@ -38,6 +39,7 @@ final class EventStream implements AutoCloseable {
   private final SnapshotProgress visibilityProgress = new SnapshotProgress(System.nanoTime());
   private EventStats stats = new EventStats();
   private long acknowledgedEventCount;
+  private volatile ObjLongConsumer<long[]> commitObserver = (_, _) -> {};
   private volatile int rateMultiplier = 1;
   private volatile boolean isStopRequested;
   private volatile boolean isScheduling;
@@ -137,6 +139,11 @@ final class EventStream implements AutoCloseable {
     awaitUnfinishedAtMost(0);
   }
 
+  /** {@code observer} gets the events and the snapshot of each later acknowledgement. */
+  void setCommitObserver(ObjLongConsumer<long[]> observer) {
+    commitObserver = observer;
+  }
+
   /** The age of the oldest unfinished request. */
   Duration getBacklog() {
     var oldest = dueNanosByUnfinishedRequest.firstEntry();
@@ -218,6 +225,7 @@ final class EventStream implements AutoCloseable {
     TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
     EventSink.Commit commit = request.commitEvents(requestId);
     listener.acknowledgeRequest(requestId, commit.snapshotId());
+    commitObserver.accept(events, commit.snapshotId());
     updateStats(
         current -> {
           current.acknowledgement.recordNanos(System.nanoTime() - dueNanos);

@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 record LoadBalancer(URI url, Path statsSocket, ProcessHandle process) {
   static final int NODE_COUNT = 3;
   private static final int PORT_OFFSET = 6;
+  private static final int UNPINNED_PORT_OFFSET = 30;
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(1);
 
   /** Starts HAProxy on {@code coreCount} of this process's cores, which this process gives up. */
@@ -32,13 +33,31 @@ record LoadBalancer(URI url, Path statsSocket, ProcessHandle process) {
       ProcessGroup processes,
       PrintWriter out)
       throws IOException, InterruptedException {
-    String address = options.findFreeUrl(PORT_OFFSET).getAuthority();
-    Path configurationFile = processes.getDirectory().resolve("haproxy.cfg");
-    Files.writeString(configurationFile, ProcessGroup.readResource("/haproxy.cfg"));
-    Path statsSocket = configurationFile.resolveSibling("haproxy.sock");
-
     CpuPinning pinning = new CpuPinning("HAProxy", 1, coreCount);
-    List<String> arguments = new ArrayList<>(pinning.getCommandPrefix(0));
+    LoadBalancer balancer =
+        startProcess(
+            cluster, options.findFreeUrl(PORT_OFFSET), pinning.getCommandPrefix(0), processes);
+    pinning.pinGenerator(processes, out);
+    return balancer;
+  }
+
+  /** Starts one of several, on the ports after the nodes' and on this process's cores. */
+  static LoadBalancer startUnpinned(
+      BenchCluster cluster, BenchCluster.Options options, int index, ProcessGroup processes)
+      throws IOException, InterruptedException {
+    return startProcess(
+        cluster, options.findFreeUrl(UNPINNED_PORT_OFFSET + index), List.of(), processes);
+  }
+
+  private static LoadBalancer startProcess(
+      BenchCluster cluster, URI url, List<String> commandPrefix, ProcessGroup processes)
+      throws IOException, InterruptedException {
+    String address = url.getAuthority();
+    String name = "haproxy-" + url.getPort();
+    Path configurationFile = processes.getDirectory().resolve(name + ".cfg");
+    Files.writeString(configurationFile, ProcessGroup.readResource("/haproxy.cfg"));
+    Path statsSocket = configurationFile.resolveSibling(name + ".sock");
+    List<String> arguments = new ArrayList<>(commandPrefix);
     arguments.addAll(List.of("haproxy", "-db", "-f", configurationFile.toString()));
     ProcessBuilder command = processes.createCommand(arguments);
     Map<String, String> environment = command.environment();
@@ -53,10 +72,7 @@ record LoadBalancer(URI url, Path statsSocket, ProcessHandle process) {
     }
     var balancer =
         new LoadBalancer(
-            URI.create("https://" + address),
-            statsSocket,
-            processes.startServer("haproxy", command));
-    pinning.pinGenerator(processes, out);
+            URI.create("https://" + address), statsSocket, processes.startServer(name, command));
     try (ApiClient client =
         new ApiClient(List.of(balancer.url), cluster.endpoints().credentials())) {
       processes.monitor.requireWithin(READY_TIMEOUT, "HAProxy is ready", client::areAllNodesReady);
