@@ -33,7 +33,9 @@ final class ViewEndpoint {
 
   static ApiResponse listViews(Schema schema, Caller caller, WorkLimits limits) {
     List<View> views =
-        schema.namedViews().stream().filter(view -> canRead(schema, view, caller.filter())).toList();
+        schema.namedViews().stream()
+            .filter(view -> canRead(schema, view, caller.filter()))
+            .toList();
     return ApiResponse.ofUnboundedJson(
         new ViewsBody(Lists.transform(views, ViewEndpoint::describeView)),
         views.size() * LIST_ELEMENT_BYTES,

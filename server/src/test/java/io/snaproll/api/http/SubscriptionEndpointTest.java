@@ -199,6 +199,26 @@ final class SubscriptionEndpointTest {
   }
 
   @Test
+  void aReplacedViewEndsItsStreamAndHasNoChangesAcrossTheReplacement() throws Exception {
+    long oldId = server.commitSale(1, 1, 7);
+    RawHttpClient stream = send(Caller.LOCAL, "Last-Event-ID: " + oldId, formatPage("days"));
+    assertThat(stream.readHead().status()).isEqualTo(200);
+    readAnswer(stream);
+
+    server.changeSchema(
+        "CREATE OR REPLACE MATERIALIZED VIEW days AS SELECT day, SUM(cents) AS row_count FROM sales"
+            + " GROUP BY 1");
+
+    assertEnds(stream, "not_found", "replaced");
+    JsonNode answer = readAnswer(subscribe(Caller.LOCAL, "days"));
+    assertThat(answer.at("/results/0/rows/0/1").asLong()).isEqualTo(7);
+    String target =
+        "/v1/rollups/days/changes?from_snapshot=%d&to_snapshot=%s"
+            .formatted(oldId, answer.get("snapshot_id"));
+    assertThat(server.send(Caller.LOCAL, target, "").body()).contains("not_found", "view=days");
+  }
+
+  @Test
   void aShutdownEndsAndRefusesSubscriptions() throws Exception {
     RawHttpClient stream = subscribe(Caller.LOCAL, TOTAL);
     readAnswer(stream);
