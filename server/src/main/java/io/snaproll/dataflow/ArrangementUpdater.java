@@ -36,6 +36,9 @@ final class ArrangementUpdater {
 
   private @Nullable ChangeBatch batch;
   private int lastChangeCount;
+  private long keyCount;
+  private long rowCount;
+  private long sizeBytes;
   private boolean sumsGroups;
   private List<KeyChanges> slice = List.of();
 
@@ -76,6 +79,16 @@ final class ArrangementUpdater {
 
   int getArrangementId() {
     return arrangement.id();
+  }
+
+  ArrangementSize getSize() {
+    return new ArrangementSize(keyCount, rowCount, sizeBytes);
+  }
+
+  void setSize(ArrangementSize size) {
+    keyCount = size.keyCount();
+    rowCount = size.rowCount();
+    sizeBytes = size.sizeBytes();
   }
 
   void beginSnapshot() {
@@ -158,6 +171,7 @@ final class ArrangementUpdater {
     TreePrefetcher.loadPaths(slice, pages);
     for (KeyChanges key : slice) {
       boolean wasLarge = key.tree.isLarge();
+      countKey(key.tree, -1);
       for (EncodedRow change : key.changes) {
         output.recordInput(UPDATE_COST_BYTES + key.tree.rootKey.length + change.countBytes());
         applyChange(key, change);
@@ -166,10 +180,18 @@ final class ArrangementUpdater {
       if (key.tree.isLarge() != wasLarge && !joinSides.isEmpty()) {
         resizedKeys.toggleKey(key.tree.rootKey);
       }
+      countKey(key.tree, 1);
       key.tree.releaseLargeRoot();
     }
     pages.flush();
     editor.releasePages();
+  }
+
+  private void countKey(RowTree tree, int sign) throws IOException {
+    if (!tree.getRoot().isEmpty()) {
+      keyCount += sign;
+      sizeBytes += (long) sign * tree.rootKey.length;
+    }
   }
 
   private List<RowTree> openTrees() {
@@ -204,6 +226,9 @@ final class ArrangementUpdater {
       newRow = sums.createRow(change);
     }
     int presence = oldRow == null ? 1 : newRow == null ? -1 : 0;
+    rowCount += presence;
+    sizeBytes +=
+        (newRow == null ? 0 : newRow.countBytes()) - (oldRow == null ? 0 : oldRow.countBytes());
     boolean needsNeighbors = presence != 0 && !arrangement.isGrouped() && !unaryOperators.isEmpty();
     EncodedRow predecessor = needsNeighbors ? editor.findPredecessor() : null;
     EncodedRow successor = needsNeighbors ? editor.findSuccessor(key.tree, change) : null;

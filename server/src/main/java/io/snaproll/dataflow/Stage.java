@@ -47,6 +47,7 @@ public final class Stage {
   private final List<ArrangementUpdater> updaters = new ArrayList<>();
   private final Map<BudgetId, PairBudget> budgets = new HashMap<>();
   private final List<Restatement> restatements = new ArrayList<>();
+  private final StoredSizes storedSizes;
   private final PendingGroups pendingGroups = new PendingGroups();
 
   /** The bytes of the batch. */
@@ -68,6 +69,7 @@ public final class Stage {
     this.sizes = sizes;
     pages = new PageCache(store, sizes.cacheBytes());
     editor = new TreeEditor(pages);
+    storedSizes = new StoredSizes(store, updaters);
     Map<ViewPlan.Source, Map<View, BoundOperator>> operatorsBySource = new LinkedHashMap<>();
     for (View view : views) {
       for (BoundOperator operator : view.operators()) {
@@ -84,6 +86,7 @@ public final class Stage {
   }
 
   public void beginSnapshot() throws IOException {
+    storedSizes.loadSizes();
     for (Restatement restatement : restatements) {
       restatement.beginSnapshot();
     }
@@ -123,6 +126,7 @@ public final class Stage {
       }
     }
     if (schedule != null) {
+      storedSizes.saveSizes();
       for (Restatement restatement : restatements) {
         restatement.endSnapshot(schedule);
       }
@@ -135,6 +139,11 @@ public final class Stage {
       }
     }
     return true;
+  }
+
+  /** Returns those of the finished snapshot, for {@link ArrangementSize#decodeAll}. */
+  public byte[] getEncodedSizes() {
+    return storedSizes.getValue();
   }
 
   /** Returns the ascending ids of the views that the finished snapshot has left unrestated. */

@@ -142,6 +142,10 @@ final class BucketReplica {
     return BucketLayout.isOperator(bucketId);
   }
 
+  OperatorSizes.@Nullable BucketSizes findOperatorSizes() {
+    return merger instanceof OperatorMerger operators ? operators.findSizes() : null;
+  }
+
   ChangeTail tail() {
     return tail;
   }

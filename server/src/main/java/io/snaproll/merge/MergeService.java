@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +86,7 @@ public final class MergeService implements AutoCloseable {
     cluster
         .transport()
         .register(RegenerateChunks.class, executor, (_, request) -> regenerateChunks(request));
+    cluster.transport().register(OperatorSizes.FetchOperatorSizes.class, executor, this::sendSizes);
   }
 
   public void start() {
@@ -164,6 +166,17 @@ public final class MergeService implements AutoCloseable {
     } else {
       regenerator.handleRequest(request);
     }
+  }
+
+  private void sendSizes(Member sender, OperatorSizes.FetchOperatorSizes request) {
+    List<OperatorSizes.BucketSizes> sizes =
+        bucketsById.values().stream()
+            .flatMap(bucket -> Stream.ofNullable(bucket.findReplica()))
+            .flatMap(replica -> Stream.ofNullable(replica.findOperatorSizes()))
+            .toList();
+    context
+        .transport()
+        .send(sender, new OperatorSizes.FoundOperatorSizes(request.requestId(), sizes));
   }
 
   private List<Integer> listLazyBucketIds() {

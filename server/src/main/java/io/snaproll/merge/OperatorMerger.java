@@ -42,6 +42,7 @@ final class OperatorMerger implements Merger {
 
   private boolean isWithinSnapshot;
   private OperatorReport report = OperatorReport.NONE;
+  private volatile OperatorSizes.@Nullable BucketSizes sizes;
 
   OperatorMerger(
       Lake lake, Environment environment, BackfillSteps steps, int bucketId, KeyIndex index) {
@@ -105,6 +106,11 @@ final class OperatorMerger implements Merger {
         : List.of();
   }
 
+  /** Returns null until it has finished a snapshot. Thread-safe. */
+  OperatorSizes.@Nullable BucketSizes findSizes() {
+    return sizes;
+  }
+
   /** The input has the row changes of all buckets of the stage that this node has. */
   private int estimateGroupCount(Input input) {
     long sizeBytes = input.changes().stream().mapToLong(changes -> changes.length).sum();
@@ -135,6 +141,9 @@ final class OperatorMerger implements Merger {
             return false;
           }
           isWithinSnapshot = false;
+          sizes =
+              new OperatorSizes.BucketSizes(
+                  bucketId, input.snapshotId(), operators.getEncodedSizes());
           report =
               new OperatorReport(
                   input.snapshotId(),

@@ -13,6 +13,7 @@ import io.snaproll.lake.maintenance.Maintenance;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.merge.ExchangeRetention;
 import io.snaproll.merge.MergeService;
+import io.snaproll.merge.OperatorSizes;
 import io.snaproll.merge.RowLookups;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndexFactory;
@@ -21,6 +22,7 @@ import io.snaproll.query.coordinate.SchemaRetry;
 import io.snaproll.query.coordinate.ServeService;
 import io.snaproll.query.coordinate.ShardLocator;
 import io.snaproll.query.coordinate.SnapshotSelector;
+import io.snaproll.query.coordinate.ViewExplainer;
 import io.snaproll.rollup.replica.CheckpointExpiry;
 import io.snaproll.rollup.replica.DiskReserve;
 import io.snaproll.rollup.replica.ErasedRollups;
@@ -43,6 +45,7 @@ public final class Node {
   private final ShardLocator shardLocator;
   private final SnapshotSelector snapshotSelector;
   private final RowLookups rowLookups;
+  private final ViewExplainer viewExplainer;
   private final StartupGate startupGate;
   private final KafkaStatistics kafkaStatistics = new KafkaStatistics();
   private final KafkaConsumers kafkaConsumers;
@@ -94,10 +97,24 @@ public final class Node {
             ? new MergeService(
                 cluster, feed, keyIndexFactory, checkpointMillis, schedule.maxBucketBytes())
             : null;
+    OperatorSizes operatorSizes =
+        new OperatorSizes(
+            cluster.environment(),
+            cluster.log(),
+            cluster.transport(),
+            cluster.peers(),
+            cluster.environment().createExecutor("explain", 1));
+    viewExplainer = new ViewExplainer(cluster.lake(), cluster.log(), operatorSizes, shardLocator);
     serve =
         hasRole(Role.SERVE)
             ? new ServeService(
-                cluster, shardLocator, snapshotSelector, feed, rollupStorage, checkpointMillis)
+                cluster,
+                shardLocator,
+                snapshotSelector,
+                feed,
+                rollupStorage,
+                checkpointMillis,
+                viewExplainer)
             : null;
     schemaRetry = new SchemaRetry(cluster.log(), cluster.lake().catalog());
     rowLookups =
@@ -202,6 +219,10 @@ public final class Node {
 
   public SnapshotSelector getSnapshotSelector() {
     return snapshotSelector;
+  }
+
+  public ViewExplainer getViewExplainer() {
+    return viewExplainer;
   }
 
   public RowLookups getRowLookups() {

@@ -45,25 +45,26 @@ final class PlanFormatter {
   }
 
   /** {@code tables} includes those that the plan scans. */
-  static List<String> formatPlan(ViewPlan plan, List<Table> tables) {
+  static List<String> formatPlan(ViewPlan plan, List<Table> tables, PlanNotes notes) {
     PlanFormatter formatter = new PlanFormatter(tables);
     for (ViewPlan.Arrangement arrangement : plan.arrangements()) {
       formatter.lines.add(
           "%s %d, stage %d"
-              .formatted(
-                  arrangement.isGrouped() ? "Groups" : "Rows",
-                  arrangement.id(),
-                  arrangement.stage()));
+                  .formatted(
+                      arrangement.isGrouped() ? "Groups" : "Rows",
+                      arrangement.id(),
+                      arrangement.stage())
+              + notes.describeArrangement(arrangement.id(), arrangement.stage()));
       arrangement.flows().forEach(flow -> formatter.addFlow(flow, arrangement.keyColumnCount()));
     }
-    formatter.lines.add("Cells");
+    formatter.lines.add("Cells" + notes.describeCells());
     plan.output().flows().forEach(flow -> formatter.addFlow(flow, flow.columns().size()));
     return formatter.lines;
   }
 
   /** For a view that has no stored plan. */
-  static List<String> formatSummedTable(Table table) {
-    return List.of("Cells", "  scan " + table.name());
+  static List<String> formatSummedTable(Table table, PlanNotes notes) {
+    return List.of("Cells" + notes.describeCells(), "  scan " + table.name());
   }
 
   private void addFlow(ViewPlan.Flow flow, int keyColumnCount) {

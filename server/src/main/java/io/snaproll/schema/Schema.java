@@ -165,11 +165,11 @@ public final class Schema {
    * Returns the lines of the plan of one of {@link #views}. They name columns and conditions that
    * the view's rows lack, so no seller may get them. It blocks for a thread of its own.
    */
-  public List<String> explainView(View view) {
+  public List<String> explainView(View view, PlanNotes notes) {
     ViewPlan plan = viewSet.views().get(views().indexOf(view)).findPlan();
     return plan == null
-        ? PlanFormatter.formatSummedTable(view.tables().getFirst())
-        : CompilerThread.runCompiler(() -> PlanFormatter.formatPlan(plan, declaredTables));
+        ? PlanFormatter.formatSummedTable(view.tables().getFirst(), notes)
+        : CompilerThread.runCompiler(() -> PlanFormatter.formatPlan(plan, declaredTables, notes));
   }
 
   public List<View> viewsOf(Table table) {

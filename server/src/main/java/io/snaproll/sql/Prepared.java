@@ -82,9 +82,9 @@ public final class Prepared {
       case Statement.Show(String name) ->
           columns.add(new ResultColumn(Setting.getByName(name).sqlName, SqlType.TEXT));
       case Statement.Explain(String viewName) -> {
-        List<String> lines = catalog.schema().explainView(catalog.getRelation(viewName).view());
+        Statement resolved = new Statement.ExplainView(catalog.getRelation(viewName).view());
         columns.add(new ResultColumn("QUERY PLAN", SqlType.TEXT));
-        return new Prepared(new Statement.PlanText(lines), catalog, null, types, columns);
+        return new Prepared(resolved, catalog, null, types, columns);
       }
       case Statement.Insert insert -> {
         InsertPlan plan = InsertPlan.tryCreate(insert, catalog.schema(), types);

@@ -14,6 +14,7 @@ import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.ValueText;
+import io.snaproll.schema.View;
 import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Parameter;
 import io.snaproll.schema.syntax.Expression.StringLiteral;
@@ -259,11 +260,11 @@ public final class Session {
           callSetConfig(calls, prepared, parameters);
       case Statement.Show(String name) ->
           completedFuture(createRowResult("SHOW", List.of(showSetting(name))));
-      case Statement.PlanText(List<String> lines) -> {
+      case Statement.ExplainView(View view) -> {
         caller.checkPermission(Permission.EXPLAIN);
-        List<@Nullable Object[]> rows = new ArrayList<>();
-        lines.forEach(line -> rows.add(new Object[] {Values.ofText(line)}));
-        yield completedFuture(new Result("EXPLAIN", RowSet.of(rows)));
+        yield service
+            .explainView(prepared.schema, view)
+            .thenApplyAsync(Session::createPlanResult, executor);
       }
       case Statement.Deallocate(String name) -> {
         listener.deallocate(name);
@@ -271,6 +272,12 @@ public final class Session {
       }
       case Control control -> applyControl(control);
     };
+  }
+
+  private static Result createPlanResult(List<String> lines) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    lines.forEach(line -> rows.add(new Object[] {Values.ofText(line)}));
+    return new Result("EXPLAIN", RowSet.of(rows));
   }
 
   /** Records that the client was sent an error. */

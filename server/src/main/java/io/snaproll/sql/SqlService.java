@@ -134,6 +134,10 @@ public final class SqlService {
     planCache = createPlanCache(cluster.lake().schema(), CACHE_HEAP_DIVISOR);
   }
 
+  CompletableFuture<List<String>> explainView(Schema schema, View view) {
+    return serveSupplier.get().getViewExplainer().explainView(schema, view);
+  }
+
   /** Starts the time limit of a statement of {@code caller}. */
   public StatementTimer startTimer(Caller caller) {
     return new StatementTimer(

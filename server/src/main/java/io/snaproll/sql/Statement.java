@@ -1,5 +1,6 @@
 package io.snaproll.sql;
 
+import io.snaproll.schema.View;
 import io.snaproll.schema.syntax.Expression;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -108,10 +109,10 @@ sealed interface Statement {
 
   record Show(String name) implements Statement {}
 
-  /** EXPLAIN MATERIALIZED VIEW. Once it is prepared, it is a {@link PlanText}. */
+  /** EXPLAIN MATERIALIZED VIEW. Once it is prepared, it is an {@link ExplainView}. */
   record Explain(String viewName) implements Statement {}
 
-  record PlanText(List<String> lines) implements Statement {}
+  record ExplainView(View view) implements Statement {}
 
   /** Closes a prepared statement, or all if {@code name} is null. */
   record Deallocate(@Nullable String name) implements Statement {}

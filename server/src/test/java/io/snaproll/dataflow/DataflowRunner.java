@@ -130,6 +130,13 @@ final class DataflowRunner implements OperatorOutput, RestatementSchedule {
     return stepPairCount;
   }
 
+  ArrangementSize sumSizes(int arrangementId) {
+    return stages.stream()
+        .map(stage -> ArrangementSize.decodeAll(stage.getEncodedSizes()))
+        .map(sizesById -> sizesById.getOrDefault(arrangementId, ArrangementSize.ZERO))
+        .reduce(ArrangementSize.ZERO, ArrangementSize::add);
+  }
+
   long countReads() {
     return stores.stream().mapToLong(store -> store.readCount).sum();
   }

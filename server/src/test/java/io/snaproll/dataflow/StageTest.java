@@ -230,6 +230,9 @@ class StageTest {
     } while (runner.isRestating(0));
 
     assertThat(snapshotCount).isEqualTo(18);
+    assertThat(runner.sumSizes(1))
+        .extracting(ArrangementSize::keyCount, ArrangementSize::rowCount)
+        .containsExactly(1L, 5_000L);
     assertThat(runner.getResult(0).cells()).containsOnlyKeys(List.of(List.of(8L)));
     assertThat(runner.getResult(0).cells().get(List.of(8L)).getFirst()).isEqualTo(5_000);
   }

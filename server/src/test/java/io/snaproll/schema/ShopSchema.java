@@ -25,6 +25,19 @@ final class ShopSchema {
       ) WITH (version_column = 'version');
       """;
 
+  private static final PlanNotes NO_NOTES =
+      new PlanNotes() {
+        @Override
+        public String describeArrangement(int arrangementId, int stage) {
+          return "";
+        }
+
+        @Override
+        public String describeCells() {
+          return "";
+        }
+      };
+
   private ShopSchema() {}
 
   /** Returns DDL whose last statement creates view {@code v}. */
@@ -48,7 +61,8 @@ final class ShopSchema {
     SchemaDefinition definition = SchemaDefinition.capture(declareView(query));
     return String.join(
             "\n",
-            PlanFormatter.formatPlan(definition.plans().get(1), definition.compile().tables()))
+            PlanFormatter.formatPlan(
+                definition.plans().get(1), definition.compile().tables(), NO_NOTES))
         + "\n";
   }
 }

@@ -38,19 +38,28 @@ class ExplainTest {
       """;
   private static final String PLAN =
       """
-      Rows 1, stage 1
+      Rows 1, stage 1 (keys=1 rows=2 bytes=6 snapshot=N lag_ms=N)
         scan refunds where (cents > 0)
           key: order_id
           columns: cents
-      Rows 2, stage 1
+      Rows 2, stage 1 (keys=1 rows=1 bytes=4 snapshot=N lag_ms=N)
         scan orders
           key: order_id
           columns: seller_id
-      Cells
+      Cells (snapshot=N lag_ms=N)
         inner join of 1 and 2
           key: #3
           sums: #1
       """;
+
+  private static final String EVENTS =
+      Fixtures.formatJson(
+          """
+          {'_table':'orders','order_id':1,'version':1,'seller_id':3}
+          {'_table':'refunds','refund_id':1,'version':1,'order_id':1,'cents':5}
+          {'_table':'refunds','refund_id':2,'version':1,'order_id':1,'cents':6}
+          {'_table':'refunds','refund_id':3,'version':1,'order_id':2,'cents':0}
+          """);
 
   @TempDir Path directory;
 
@@ -63,14 +72,16 @@ class ExplainTest {
             Cluster.builder("explain")
                 .setSchema(JoinClient.writeSchemaFile(SCHEMA))
                 .setSecretFile(secretFile)
-                .addInitArguments("--shards", 1, "--buckets", 1)
+                .addInitArguments("--shards", 1, "--buckets", 2)
                 .addNodes(1)
                 .startCluster();
         ApiClient seller = new ApiClient(cluster.getClient(0).getUrl(), sellerToken)) {
       String url = seller.getUrl();
+      long snapshotId = cluster.getClient(0).postEvents("/v1/events", EVENTS).getSnapshotId();
+      seller.queryRollup("refunded?min_snapshot=" + snapshotId).requireStatus(200);
       assertThat(explainView(url, analystToken, "refunded")).isEqualTo(PLAN.lines().toList());
       assertThat(explainView(url, analystToken, "order_counts"))
-          .containsExactly("Cells", "  scan orders");
+          .containsExactly("Cells (snapshot=N lag_ms=N)", "  scan orders");
       assertThatThrownBy(() -> explainView(url, analystToken, "orders"))
           .hasMessageContaining("does not exist");
       assertThatThrownBy(() -> explainView(url, sellerToken, "refunded"))
@@ -82,10 +93,14 @@ class ExplainTest {
           Launcher.runCommandWithEnvironment(
               Map.of(Launcher.TOKEN_VARIABLE, analystToken),
               List.of("explain", "refunded", "--url", url));
-      assertThat(printed.standardOutput()).isEqualTo(PLAN);
+      assertThat(removeTimes(printed.standardOutput())).isEqualTo(PLAN);
       Fixtures.assertProblem(seller.getPath("/v1/plans/refunded"), 403);
       Fixtures.assertProblem(cluster.getClient(0).getPath("/v1/plans/orders"), 404);
     }
+  }
+
+  private static String removeTimes(String text) {
+    return text.replaceAll("(snapshot|lag_ms)=\\d+", "$1=N");
   }
 
   private static List<String> explainView(String url, String token, String viewName)
@@ -97,7 +112,7 @@ class ExplainTest {
         Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery("EXPLAIN MATERIALIZED VIEW " + viewName)) {
       while (result.next()) {
-        lines.add(result.getString("QUERY PLAN"));
+        lines.add(removeTimes(result.getString("QUERY PLAN")));
       }
     }
     return lines;

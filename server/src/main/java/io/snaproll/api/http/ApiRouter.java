@@ -269,7 +269,12 @@ public final class ApiRouter {
                 readCurrent((request, _) -> schemas.getSchema(request.context().get()))),
             new Route(
                 POST, "/v1/schema", ADMINISTER, (request, _) -> schemas.changeSchema(request)),
-            new Route(GET, "/v1/plans/*", EXPLAIN, afterSync(schemas::getPlan)),
+            new Route(
+                GET,
+                "/v1/plans/*",
+                EXPLAIN,
+                afterSync(
+                    (request, name) -> schemas.getPlan(request, name, node.getViewExplainer()))),
             new Route(
                 PUT, "/v1/nodes/*/drain", ADMINISTER, afterSync((_, id) -> drains.startDrain(id))),
             new Route(

@@ -14,6 +14,7 @@ import io.snaproll.lake.OperatorReport;
 import io.snaproll.lake.Outcome;
 import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.lake.SchemaHistory;
+import io.snaproll.query.coordinate.ViewExplainer;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.Column;
@@ -121,7 +122,8 @@ final class SchemaEndpoints {
     return describeSchema(List.of(), limits);
   }
 
-  CompletableFuture<ApiResponse> getPlan(ApiRequest request, String viewName) {
+  CompletableFuture<ApiResponse> getPlan(
+      ApiRequest request, String viewName, ViewExplainer explainer) {
     Schema schema = lake.schema();
     View view =
         schema
@@ -132,13 +134,13 @@ final class SchemaEndpoints {
                         ErrorCode.NOT_FOUND,
                         "view=%s does not exist".formatted(ValueText.quote(viewName))));
     WorkLimits limits = request.context().get();
-    return CompletableFuture.supplyAsync(
-        () -> {
-          List<String> lines = schema.explainView(view);
-          long textBytes = 2 * lines.stream().mapToLong(String::length).sum();
-          return ApiResponse.ofUnboundedJson(new PlanBody(lines), textBytes, limits);
-        },
-        executor);
+    return explainer
+        .explainView(schema, view)
+        .thenApply(
+            lines -> {
+              long textBytes = 2 * lines.stream().mapToLong(String::length).sum();
+              return ApiResponse.ofUnboundedJson(new PlanBody(lines), textBytes, limits);
+            });
   }
 
   CompletableFuture<ApiResponse> changeSchema(ApiRequest request) {

@@ -58,6 +58,7 @@ public final class ServeService {
   private final ShardLocator locator;
   private final long checkpointIntervalMillis;
   private final ReadableViews views;
+  private final ViewExplainer viewExplainer;
   private final GapFallback gapFallback;
   private final ShardReplicator replicator;
   private final Checkpointer checkpointer;
@@ -75,7 +76,9 @@ public final class ServeService {
       SnapshotSelector selector,
       ChangeFeed feed,
       RollupStorage storage,
-      long checkpointIntervalMillis) {
+      long checkpointIntervalMillis,
+      ViewExplainer viewExplainer) {
+    this.viewExplainer = viewExplainer;
     environment = cluster.environment();
     lake = cluster.lake();
     log = cluster.log();
@@ -311,6 +314,10 @@ public final class ServeService {
 
   public void addChangeListener(ShardReplicator.ChangeListener listener) {
     replicator.addChangeListener(listener);
+  }
+
+  public ViewExplainer getViewExplainer() {
+    return viewExplainer;
   }
 
   public ScanPool getScanPool() {

@@ -118,7 +118,14 @@ final class SchemaCommand extends BaseCommand {
 
   private static String describeView(ViewState view) {
     if (view.failure() != null) {
-      return "view %s failed and was dropped: %s".formatted(view.name(), view.failure());
+      return "view %s failed%s: %s"
+          .formatted(
+              view.name(),
+              view.firstSnapshotId() == null ? " and was dropped" : "",
+              view.failure());
+    }
+    if (view.state().equals("restating")) {
+      return "view %s is being restated".formatted(view.name());
     }
     return view.firstSnapshotId() == null
         ? "view %s is being backfilled: %d%%%s"
