@@ -3,6 +3,7 @@ package io.snaproll.sql;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.snaproll.sql.error.SqlState;
+import io.snaproll.sql.value.SessionZone;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -16,7 +16,6 @@ import io.snaproll.schema.ValueText;
 import io.snaproll.schema.View;
 import io.snaproll.schema.syntax.Operator;
 import io.snaproll.sql.engine.ColumnCondition;
-import io.snaproll.sql.engine.EncodedValue;
 import io.snaproll.sql.engine.EngineCatalog;
 import io.snaproll.sql.engine.EngineConnection;
 import io.snaproll.sql.engine.EnginePool;
@@ -28,6 +27,10 @@ import io.snaproll.sql.engine.UnitChecker;
 import io.snaproll.sql.engine.ViewUsage;
 import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
+import io.snaproll.sql.value.EncodedValue;
+import io.snaproll.sql.value.SessionZone;
+import io.snaproll.sql.value.SqlType;
+import io.snaproll.sql.value.Values;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -165,7 +168,8 @@ final class EngineExecution {
               frame.literalZone.equals(frame.zone)
                   ? null
                   : new EngineConnection.Assignments(
-                      frame.literalZone.formatAssignment(), frame.zone.formatAssignment()));
+                      SessionZones.formatAssignment(frame.literalZone),
+                      SessionZones.formatAssignment(frame.zone)));
       assignSession(connection, 0, false);
       QueryTree tree = parsed.description().tree();
       EngineCatalog objects =

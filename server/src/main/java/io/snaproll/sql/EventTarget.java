@@ -7,6 +7,7 @@ import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.ValueText;
 import io.snaproll.sql.error.SqlState;
+import io.snaproll.sql.value.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 

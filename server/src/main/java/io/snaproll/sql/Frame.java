@@ -1,6 +1,8 @@
 package io.snaproll.sql;
 
 import io.snaproll.access.Caller;
+import io.snaproll.sql.value.RowSet;
+import io.snaproll.sql.value.SessionZone;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

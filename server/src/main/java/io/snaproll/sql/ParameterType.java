@@ -1,7 +1,10 @@
 package io.snaproll.sql;
 
-import io.snaproll.sql.engine.EncodedValue;
 import io.snaproll.sql.error.SqlException;
+import io.snaproll.sql.value.EncodedValue;
+import io.snaproll.sql.value.SessionZone;
+import io.snaproll.sql.value.SqlType;
+import io.snaproll.sql.value.Values;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

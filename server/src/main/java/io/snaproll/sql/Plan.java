@@ -1,6 +1,9 @@
 package io.snaproll.sql;
 
 import io.snaproll.sql.error.SqlState;
+import io.snaproll.sql.value.RowSet;
+import io.snaproll.sql.value.SessionZone;
+import io.snaproll.sql.value.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -13,6 +13,7 @@ import io.snaproll.schema.syntax.Expression.Slot;
 import io.snaproll.schema.syntax.Operator;
 import io.snaproll.sql.Statement.OrderItem;
 import io.snaproll.sql.error.SqlException;
+import io.snaproll.sql.value.SqlType;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -5,6 +5,7 @@ import com.google.common.collect.Streams;
 import io.snaproll.schema.Schema;
 import io.snaproll.sql.engine.EngineConnection;
 import io.snaproll.sql.error.SqlException;
+import io.snaproll.sql.value.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

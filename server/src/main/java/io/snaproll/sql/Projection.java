@@ -4,6 +4,8 @@ import io.snaproll.query.execute.ResultRows;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Slot;
+import io.snaproll.sql.value.RowSet;
+import io.snaproll.sql.value.Values;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

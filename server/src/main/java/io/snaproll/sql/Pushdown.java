@@ -5,6 +5,7 @@ import io.snaproll.query.plan.Query;
 import io.snaproll.query.plan.QueryBuilder;
 import io.snaproll.query.plan.ShapeSpec;
 import io.snaproll.sql.error.SqlState;
+import io.snaproll.sql.value.RowSet;
 import java.util.List;
 
 /** The part of a SELECT that the query path answers. Immutable. */

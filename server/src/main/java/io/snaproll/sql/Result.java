@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.snaproll.query.coordinate.Answer;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.sql.error.SqlState;
+import io.snaproll.sql.value.RowSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,7 @@
 package io.snaproll.sql;
 
 import io.snaproll.sql.engine.EngineConnection;
+import io.snaproll.sql.value.SqlType;
 import java.util.stream.Stream;
 
 /** A column of a view or a result. {@code type} is ENCODED if only the engine knows it. */

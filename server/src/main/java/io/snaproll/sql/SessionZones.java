@@ -8,10 +8,13 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Ascii;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.sql.engine.EngineConnection;
+import io.snaproll.sql.value.SessionZone;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,30 @@ final class SessionZones {
 
   /** The fields of an interval are syntax, which a quoted value cannot have. */
   private static final Pattern INTERVAL = Pattern.compile("INTERVAL '[^']*'( (hour|to|minute))*");
+
+  /** Exceeds the largest offset that PostgreSQL accepts, which is one week. */
+  private static final long MARGIN_SECONDS = 8 * 86_400;
+
+  /** PostgreSQL gives this name to an offset with seconds, but refuses it as a value. */
+  private static final Pattern NAME_WITH_SECONDS =
+      Pattern.compile("<([+-](\\d+:\\d\\d:(?!00)\\d\\d))>[+-]\\2");
+
+  /** Samples each day, and bisects the days in which the offset changes. */
+  private static final String TRANSITIONS_SQL =
+      """
+      WITH RECURSIVE ranges(low, high) AS (
+        SELECT low, low + 86400 FROM generate_series(%1$d::bigint, %2$d, 86400) low
+        WHERE date_part('timezone', to_timestamp(low)) <> date_part('timezone', to_timestamp(low + 86400))
+        UNION ALL
+        SELECT CASE WHEN is_before THEN middle ELSE low END, CASE WHEN is_before THEN high ELSE middle END
+        FROM ranges, LATERAL (SELECT (low + high) >> 1) m(middle), LATERAL (
+          SELECT date_part('timezone', to_timestamp(middle)) = date_part('timezone', to_timestamp(low))) b(is_before)
+        WHERE high - low > 1)
+      SELECT second, date_part('timezone', to_timestamp(second))::bigint
+      FROM (SELECT %1$d UNION ALL SELECT high FROM ranges WHERE high - low = 1) t(second) ORDER BY 1\
+      """
+          .formatted(
+              SessionZone.FIRST_SECOND - MARGIN_SECONDS, SessionZone.LAST_SECOND + MARGIN_SECONDS);
 
   private final Cache<String, SessionZone> zonesBySpelling =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_SPELLING_COUNT).build();
@@ -59,6 +86,31 @@ final class SessionZones {
         getZone(requireNonNull(connection.queryText(show, limits).getFirst().getFirst()));
     zonesBySpelling.put(spelling, zone);
     return zone;
+  }
+
+  /** Returns the statement that gives an engine's session {@code zone}. */
+  static String formatAssignment(SessionZone zone) {
+    Matcher offset = NAME_WITH_SECONDS.matcher(zone.name());
+    return Setting.TIME_ZONE.formatAssignment(
+        offset.matches() ? "INTERVAL '" + offset.group(1) + "'" : zone.name());
+  }
+
+  static void loadOffsets(SessionZone zone, EngineConnection connection, WorkLimits limits)
+      throws IOException {
+    if (zone.needsOffsets()) {
+      connection.runScript(formatAssignment(zone));
+      List<List<@Nullable String>> rows =
+          connection.queryText(
+              new EngineConnection.Binding(TRANSITIONS_SQL, List.of(), List.of()), limits);
+      zone.assignOffsets(readMicros(rows, 0), readMicros(rows, 1));
+    }
+  }
+
+  private static long[] readMicros(List<List<@Nullable String>> rows, int column) {
+    return rows.stream()
+        .mapToLong(
+            row -> TimeUnit.SECONDS.toMicros(Long.parseLong(requireNonNull(row.get(column)))))
+        .toArray();
   }
 
   private SessionZone getZone(String name) {

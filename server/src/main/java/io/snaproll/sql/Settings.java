@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import io.snaproll.common.Json;
 import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.sql.error.SqlState;
+import io.snaproll.sql.value.SessionZone;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -116,7 +117,7 @@ public final class Settings {
         .map(
             setting ->
                 setting == Setting.TIME_ZONE
-                    ? zone.formatAssignment()
+                    ? SessionZones.formatAssignment(zone)
                     : setting.formatAssignment(getValue(setting)))
         .collect(joining());
   }

@@ -3,6 +3,7 @@ package io.snaproll.sql;
 import io.snaproll.access.Caller;
 import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.sql.engine.StatementTimer;
+import io.snaproll.sql.value.SessionZone;
 import java.util.concurrent.Executor;
 
 /**

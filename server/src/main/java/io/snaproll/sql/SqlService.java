@@ -32,13 +32,16 @@ import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
-import io.snaproll.sql.engine.EncodedValue;
 import io.snaproll.sql.engine.EngineConnection;
 import io.snaproll.sql.engine.EnginePool;
 import io.snaproll.sql.engine.PostgresEngine;
 import io.snaproll.sql.engine.StatementTimer;
 import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
+import io.snaproll.sql.value.EncodedValue;
+import io.snaproll.sql.value.RowSet;
+import io.snaproll.sql.value.SessionZone;
+import io.snaproll.sql.value.SqlType;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -292,8 +295,9 @@ public final class SqlService {
             context,
             request.timer(),
             engine -> {
-              zone.loadOffsets(engine.connectWithAnyViews(), context);
-              request.literalZone().loadOffsets(engine.connectWithAnyViews(), context);
+              SessionZones.loadOffsets(zone, engine.connectWithAnyViews(), context);
+              SessionZones.loadOffsets(
+                  request.literalZone(), engine.connectWithAnyViews(), context);
               return zone;
             });
   }

@@ -1,5 +1,8 @@
 package io.snaproll.sql;
 
+import io.snaproll.sql.value.SessionZone;
+import io.snaproll.sql.value.SqlType;
+import io.snaproll.sql.value.Values;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;

@@ -12,6 +12,8 @@ import io.snaproll.schema.View;
 import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Slot;
 import io.snaproll.sql.engine.EngineConnection;
+import io.snaproll.sql.value.RowSet;
+import io.snaproll.sql.value.SqlType;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.IntPredicate;

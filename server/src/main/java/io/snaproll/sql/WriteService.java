@@ -16,6 +16,7 @@ import io.snaproll.runtime.FairExecutor;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.sql.error.SqlState;
+import io.snaproll.sql.value.SessionZone;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.SequenceInputStream;

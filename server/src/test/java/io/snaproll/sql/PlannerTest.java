@@ -8,6 +8,7 @@ import io.snaproll.query.plan.QueryBuilder;
 import io.snaproll.query.plan.QueryParser;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.sql.value.SessionZone;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -1,7 +1,7 @@
 package io.snaproll.api.postgres;
 
-import io.snaproll.sql.Numbers;
 import io.snaproll.sql.error.SqlState;
+import io.snaproll.sql.value.Numbers;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;

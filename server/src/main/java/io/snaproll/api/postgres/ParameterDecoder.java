@@ -2,13 +2,13 @@ package io.snaproll.api.postgres;
 
 import io.netty.buffer.ByteBufUtil;
 import io.snaproll.sql.ParameterType;
-import io.snaproll.sql.SessionZone;
-import io.snaproll.sql.SqlType;
-import io.snaproll.sql.Times;
-import io.snaproll.sql.Values;
-import io.snaproll.sql.engine.EncodedValue;
 import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
+import io.snaproll.sql.value.EncodedValue;
+import io.snaproll.sql.value.SessionZone;
+import io.snaproll.sql.value.SqlType;
+import io.snaproll.sql.value.Times;
+import io.snaproll.sql.value.Values;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.util.ArrayList;

@@ -7,6 +7,7 @@ import com.google.common.base.Utf8;
 import io.snaproll.schema.syntax.Lexer;
 import io.snaproll.schema.syntax.Token;
 import io.snaproll.schema.syntax.Token.Kind;
+import io.snaproll.sql.value.EncodedValue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
+import io.snaproll.sql.value.EncodedValue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.UnixDomainSocketAddress;

@@ -1,4 +1,4 @@
-package io.snaproll.sql;
+package io.snaproll.sql.value;
 
 import com.google.common.base.Ascii;
 import io.snaproll.schema.ColumnType;
@@ -38,7 +38,7 @@ public enum SqlType {
     this.binaryLength = binaryLength;
   }
 
-  static SqlType of(ColumnType type) {
+  public static SqlType of(ColumnType type) {
     return switch (type.kind()) {
       case BOOLEAN -> BOOLEAN;
       case SMALLINT -> SMALLINT;
@@ -53,7 +53,7 @@ public enum SqlType {
   }
 
   /** Returns the type that has this one-word name, or null. */
-  static @Nullable SqlType findByName(String name) {
+  public static @Nullable SqlType findByName(String name) {
     return switch (name) {
       case "boolean", "bool" -> BOOLEAN;
       case "smallint", "int2" -> SMALLINT;
@@ -70,7 +70,7 @@ public enum SqlType {
   }
 
   /** Returns the name in {@code pg_type}, which a cast gives its result column. */
-  String getInternalName() {
+  public String getInternalName() {
     return switch (this) {
       case BOOLEAN -> "bool";
       case SMALLINT, INTEGER, BIGINT -> "int" + binaryLength;
@@ -104,7 +104,7 @@ public enum SqlType {
     };
   }
 
-  boolean isInteger() {
+  public boolean isInteger() {
     return this == SMALLINT || this == INTEGER || this == BIGINT;
   }
 
@@ -116,7 +116,7 @@ public enum SqlType {
     return this == DATE || this == TIMESTAMP || this == TIMESTAMPTZ;
   }
 
-  boolean isComparableWith(SqlType other) {
+  public boolean isComparableWith(SqlType other) {
     return this == other
         || (isNumeric() && other.isNumeric())
         || (isTemporal() && other.isTemporal());

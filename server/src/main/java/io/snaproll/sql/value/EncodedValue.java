@@ -1,4 +1,4 @@
-package io.snaproll.sql.engine;
+package io.snaproll.sql.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

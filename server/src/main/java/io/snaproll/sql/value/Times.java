@@ -1,4 +1,4 @@
-package io.snaproll.sql;
+package io.snaproll.sql.value;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -34,18 +34,18 @@ public final class Times {
       Pattern.compile("([+-]?\\d+) *(day|week)", Pattern.CASE_INSENSITIVE);
 
   /** An interval, with the days that {@code total} counts as 24 hours, although a zone's vary. */
-  record SqlInterval(Interval total, long dayCount) {}
+  public record SqlInterval(Interval total, long dayCount) {}
 
   private Times() {}
 
   /** Returns whether {@code text} is a time that {@link #parse} reads in the session's zone. */
-  static boolean lacksOffset(String text) {
+  public static boolean lacksOffset(String text) {
     Matcher matcher = TIME.matcher(text.strip());
     return matcher.matches() && matcher.group("offset") == null;
   }
 
   /** As in PostgreSQL, a DATE drops the time of day, and only TIMESTAMPTZ applies the offset. */
-  static long parse(SqlType type, String text, SessionZone zone) {
+  public static long parse(SqlType type, String text, SessionZone zone) {
     try {
       if (type == SqlType.DATE && text.length() == DATE_LENGTH) {
         return ValueText.parse(ColumnType.DATE, text);
@@ -69,7 +69,7 @@ public final class Times {
     }
   }
 
-  static SqlInterval parseInterval(String text) {
+  public static SqlInterval parseInterval(String text) {
     try {
       return new SqlInterval(
           Interval.parse(text),
@@ -88,7 +88,7 @@ public final class Times {
   }
 
   /** Returns PostgreSQL's ISO style. */
-  static String format(SqlType type, long time, SessionZone zone) {
+  public static String format(SqlType type, long time, SessionZone zone) {
     long offsetMicros = type == SqlType.TIMESTAMPTZ ? zone.getOffset(time) : 0;
     String text = ValueText.format(type.toColumnType(), time + offsetMicros);
     if (text.indexOf('.') >= 0) {
@@ -112,7 +112,7 @@ public final class Times {
     }
   }
 
-  static long convert(long time, SqlType source, SqlType target, SessionZone zone) {
+  public static long convert(long time, SqlType source, SqlType target, SessionZone zone) {
     if (source == target) {
       return time;
     }
@@ -144,7 +144,7 @@ public final class Times {
    * Adds {@code interval} to an instant, or with a {@code sign} of -1, subtracts it. As in
    * PostgreSQL, the months and then the days are added to the local time.
    */
-  static long addInterval(long instant, SqlInterval interval, int sign, SessionZone zone) {
+  public static long addInterval(long instant, SqlInterval interval, int sign, SessionZone zone) {
     long monthCount = sign * interval.total().monthCount();
     long dayMicros = sign * interval.dayCount() * MICROS_PER_DAY;
     long sum = instant;
@@ -159,7 +159,7 @@ public final class Times {
   }
 
   /** As in PostgreSQL, an hour or a minute keeps the offset of {@code instant}. */
-  static long truncate(String unit, long instant, SessionZone zone) {
+  public static long truncate(String unit, long instant, SessionZone zone) {
     long localTime = zone.toLocalTime(instant);
     LocalDate date = LocalDate.ofEpochDay(Math.floorDiv(localTime, MICROS_PER_DAY));
     return switch (Ascii.toLowerCase(unit)) {

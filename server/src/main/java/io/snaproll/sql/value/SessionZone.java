@@ -1,17 +1,9 @@
-package io.snaproll.sql;
+package io.snaproll.sql.value;
 
-import static java.util.Objects.requireNonNull;
-
-import io.snaproll.runtime.WorkLimits;
-import io.snaproll.sql.engine.EngineConnection;
 import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
-import java.io.IOException;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,31 +16,8 @@ public final class SessionZone {
   public static final SessionZone UTC = createUtcAlias("UTC");
 
   private static final long MICROS_PER_SECOND = 1_000_000;
-  private static final long FIRST_SECOND = Instant.parse("1900-01-01T00:00:00Z").getEpochSecond();
-  private static final long LAST_SECOND = Instant.parse("2100-01-01T00:00:00Z").getEpochSecond();
-
-  /** Exceeds the largest offset that PostgreSQL accepts, which is one week. */
-  private static final long MARGIN_SECONDS = 8 * 86_400;
-
-  /** PostgreSQL gives this name to an offset with seconds, but refuses it as a value. */
-  private static final Pattern NAME_WITH_SECONDS =
-      Pattern.compile("<([+-](\\d+:\\d\\d:(?!00)\\d\\d))>[+-]\\2");
-
-  /** Samples each day, and bisects the days in which the offset changes. */
-  private static final String TRANSITIONS_SQL =
-      """
-      WITH RECURSIVE ranges(low, high) AS (
-        SELECT low, low + 86400 FROM generate_series(%1$d::bigint, %2$d, 86400) low
-        WHERE date_part('timezone', to_timestamp(low)) <> date_part('timezone', to_timestamp(low + 86400))
-        UNION ALL
-        SELECT CASE WHEN is_before THEN middle ELSE low END, CASE WHEN is_before THEN high ELSE middle END
-        FROM ranges, LATERAL (SELECT (low + high) >> 1) m(middle), LATERAL (
-          SELECT date_part('timezone', to_timestamp(middle)) = date_part('timezone', to_timestamp(low))) b(is_before)
-        WHERE high - low > 1)
-      SELECT second, date_part('timezone', to_timestamp(second))::bigint
-      FROM (SELECT %1$d UNION ALL SELECT high FROM ranges WHERE high - low = 1) t(second) ORDER BY 1\
-      """
-          .formatted(FIRST_SECOND - MARGIN_SECONDS, LAST_SECOND + MARGIN_SECONDS);
+  public static final long FIRST_SECOND = Instant.parse("1900-01-01T00:00:00Z").getEpochSecond();
+  public static final long LAST_SECOND = Instant.parse("2100-01-01T00:00:00Z").getEpochSecond();
 
   /**
    * The periods of constant offset, in order.
@@ -68,11 +37,11 @@ public final class SessionZone {
   }
 
   /** {@code name} is spelled as SHOW returns it. */
-  static SessionZone create(String name) {
+  public static SessionZone create(String name) {
     return new SessionZone(name, false);
   }
 
-  static SessionZone createUtcAlias(String name) {
+  public static SessionZone createUtcAlias(String name) {
     return new SessionZone(name, true);
   }
 
@@ -80,41 +49,26 @@ public final class SessionZone {
     return name;
   }
 
-  /** Returns the statement that gives an engine's session this zone. */
-  String formatAssignment() {
-    Matcher offset = NAME_WITH_SECONDS.matcher(name);
-    return Setting.TIME_ZONE.formatAssignment(
-        offset.matches() ? "INTERVAL '" + offset.group(1) + "'" : name);
-  }
-
-  boolean isUtc() {
+  public boolean isUtc() {
     return isUtc;
   }
 
   /**
-   * Returns whether {@link #loadOffsets} is due. A POSIX rule, which follows a comma, can change
+   * Returns whether {@link #assignOffsets} is due. A POSIX rule, which follows a comma, can change
    * the offset twice between two samples, so only the engine applies it.
    */
-  boolean needsOffsets() {
+  public boolean needsOffsets() {
     return !isUtc && periods == null && name.indexOf(',') < 0;
   }
 
-  void loadOffsets(EngineConnection connection, WorkLimits limits) throws IOException {
-    if (!needsOffsets()) {
-      return;
-    }
-    connection.runScript(formatAssignment());
-    List<List<@Nullable String>> rows =
-        connection.queryText(
-            new EngineConnection.Binding(TRANSITIONS_SQL, List.of(), List.of()), limits);
-    long[] starts = readMicros(rows, 0);
-    long[] offsets = readMicros(rows, 1);
+  /** Takes the start of each period of constant offset, in order, and that offset. */
+  public void assignOffsets(long[] starts, long[] offsets) {
     long[] localStarts = new long[starts.length];
     Arrays.setAll(localStarts, i -> starts[i] + offsets[i]);
     periods = new Periods(starts, localStarts, offsets);
   }
 
-  long getOffset(long instant) {
+  public long getOffset(long instant) {
     if (isUtc) {
       return 0;
     }
@@ -122,11 +76,11 @@ public final class SessionZone {
     return known.offsets[findPeriodIndex(known.starts, instant)];
   }
 
-  long toLocalTime(long instant) {
+  public long toLocalTime(long instant) {
     return instant + getOffset(instant);
   }
 
-  long toInstant(long localTime) {
+  public long toInstant(long localTime) {
     if (isUtc) {
       return localTime;
     }
@@ -138,7 +92,7 @@ public final class SessionZone {
    * Returns the local time with which every other compares as its instant does with {@code
    * instant}. Beside a transition there is none: two local times have that instant, or none has.
    */
-  long toComparableLocalTime(long instant) {
+  public long toComparableLocalTime(long instant) {
     if (isUtc) {
       return instant;
     }
@@ -171,11 +125,5 @@ public final class SessionZone {
   private static int findPeriodIndex(long[] starts, long time) {
     int index = Arrays.binarySearch(starts, time);
     return index >= 0 ? index : -index - 2;
-  }
-
-  private static long[] readMicros(List<List<@Nullable String>> rows, int column) {
-    return rows.stream()
-        .mapToLong(row -> Long.parseLong(requireNonNull(row.get(column))) * MICROS_PER_SECOND)
-        .toArray();
   }
 }

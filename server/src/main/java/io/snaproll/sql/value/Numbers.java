@@ -1,4 +1,4 @@
-package io.snaproll.sql;
+package io.snaproll.sql.value;
 
 import io.snaproll.schema.ValueText;
 import io.snaproll.schema.syntax.Operator;
@@ -20,7 +20,7 @@ public final class Numbers {
 
   private Numbers() {}
 
-  static BigDecimal parse(String text) {
+  public static BigDecimal parse(String text) {
     if (text.length() > 3 * MAX_DIGIT_COUNT || !NUMBER.matcher(text).matches()) {
       throw SqlState.INVALID_TEXT_REPRESENTATION.createError(
           ValueText.quote(text) + " is not a number");
@@ -38,12 +38,12 @@ public final class Numbers {
   }
 
   /** Converts an integer or a NUMERIC. */
-  static BigDecimal toDecimal(Object value) {
+  public static BigDecimal toDecimal(Object value) {
     return value instanceof Long integer ? BigDecimal.valueOf(integer) : (BigDecimal) value;
   }
 
   /** Rounds half away from zero. */
-  static long toInteger(BigDecimal number, SqlType type) {
+  public static long toInteger(BigDecimal number, SqlType type) {
     BigInteger integer = number.setScale(0, RoundingMode.HALF_UP).toBigInteger();
     if (integer.bitLength() >= Long.SIZE || !type.toColumnType().canHold(integer.longValue())) {
       throw SqlState.NUMERIC_VALUE_OUT_OF_RANGE.createError(
@@ -53,7 +53,7 @@ public final class Numbers {
   }
 
   /** A quotient of two integers is truncated, as in PostgreSQL. */
-  static Object apply(Operator operator, Object left, Object right, SqlType resultType) {
+  public static Object apply(Operator operator, Object left, Object right, SqlType resultType) {
     BigDecimal first = toDecimal(left);
     BigDecimal second = toDecimal(right);
     boolean isInteger = resultType.isInteger();
@@ -96,7 +96,7 @@ public final class Numbers {
     return number.abs().movePointLeft(findFirstGroupExponent(number)).intValue();
   }
 
-  static BigDecimal round(BigDecimal number, long scale) {
+  public static BigDecimal round(BigDecimal number, long scale) {
     if (scale < -MAX_DIGIT_COUNT || scale > MAX_DIGIT_COUNT) {
       throw SqlState.NUMERIC_VALUE_OUT_OF_RANGE.createError(
           "ROUND takes at most %d digits, not %d".formatted(MAX_DIGIT_COUNT, scale));

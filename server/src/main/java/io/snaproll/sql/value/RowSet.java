@@ -1,4 +1,4 @@
-package io.snaproll.sql;
+package io.snaproll.sql.value;
 
 import static io.snaproll.query.execute.ResultRows.NO_LONG;
 

@@ -1,4 +1,4 @@
-package io.snaproll.sql;
+package io.snaproll.sql.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -9,7 +9,6 @@ import io.snaproll.change.DimensionValue;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.TextType;
 import io.snaproll.schema.ValueText;
-import io.snaproll.sql.engine.EncodedValue;
 import io.snaproll.sql.error.SqlState;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -35,7 +34,7 @@ public final class Values {
 
   private Values() {}
 
-  static void reserveMemory(WorkLimits limits, long valueCount) {
+  public static void reserveMemory(WorkLimits limits, long valueCount) {
     limits.reserve(valueCount * BYTES_PER_VALUE);
   }
 
@@ -44,7 +43,7 @@ public final class Values {
   }
 
   /** Returns a text or an array of texts without trailing spaces. */
-  static @Nullable Object trimPadding(@Nullable Object value) {
+  public static @Nullable Object trimPadding(@Nullable Object value) {
     return switch (value) {
       case DimensionValue text -> DimensionValue.ofText(TextType.trimPadding(text.text()));
       case List<?> elements -> elements.stream().map(Values::trimPadding).toList();
@@ -57,7 +56,7 @@ public final class Values {
     return parse(type, text, SessionZone.UTC);
   }
 
-  static Object parse(SqlType type, String text, SessionZone zone) {
+  public static Object parse(SqlType type, String text, SessionZone zone) {
     return switch (type) {
       case ENCODED -> EncodedValue.ofText(text);
       case TEXT, UNKNOWN -> ofText(text);
@@ -83,7 +82,8 @@ public final class Values {
     };
   }
 
-  static List<@Nullable Object> parseArray(SqlType type, String paddedText, SessionZone zone) {
+  public static List<@Nullable Object> parseArray(
+      SqlType type, String paddedText, SessionZone zone) {
     String text = SPACE.trimFrom(paddedText);
     boolean hasBraces = text.startsWith("{") && text.endsWith("}");
     String body = hasBraces ? SPACE.trimFrom(text.substring(1, text.length() - 1)) : "";
@@ -119,11 +119,11 @@ public final class Values {
 
   /** Compares two values of one type. */
   @SuppressWarnings("unchecked") // Every type's class is comparable with itself.
-  static int compare(Object left, Object right) {
+  public static int compare(Object left, Object right) {
     return ((Comparable<Object>) left).compareTo(right);
   }
 
-  static BiFunction<Object, SessionZone, Object> getCast(SqlType source, SqlType target) {
+  public static BiFunction<Object, SessionZone, Object> getCast(SqlType source, SqlType target) {
     if (source == target) {
       return (value, _) -> value;
     }
