@@ -51,7 +51,7 @@ final class ArchitectureTest {
           Set.of("query.format"),
           Set.of("ingest.kafka", "ingest.source", "tool.backup", "tool.load", "rollup.replica"),
           Set.of("query.coordinate"),
-          Set.of("query.push", "sql"),
+          Set.of("export", "query.push", "sql"),
           Set.of("api.postgres", "node"),
           Set.of("api.http"),
           Set.of("node.process"),

@@ -260,15 +260,30 @@ public sealed interface Command {
    * No view of {@code schemaVersion}, which must be the current one, reads the columns. Each of the
    * staged {@code partIds}, which are absent below feature level 3, follows as an erasure of the
    * same columns.
+   *
+   * @param rowsChange discards the table's current rows, if any snapshot has them. From feature
+   *     level 4.
    */
-  record StartErasure(Erasure erasure, int schemaVersion, List<String> partIds)
+  record StartErasure(
+      Erasure erasure,
+      int schemaVersion,
+      List<String> partIds,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ChangeSchema rowsChange)
       implements ErasureStep {
     public StartErasure {
       partIds = Objects.requireNonNullElse(partIds, List.of());
     }
 
+    public StartErasure(Erasure erasure, int schemaVersion, List<String> partIds) {
+      this(erasure, schemaVersion, partIds, null);
+    }
+
     public StartErasure(Erasure erasure, int schemaVersion) {
       this(erasure, schemaVersion, List.of());
+    }
+
+    public StartErasure withRowsChange(@Nullable ChangeSchema change) {
+      return new StartErasure(erasure, schemaVersion, partIds, change);
     }
   }
 

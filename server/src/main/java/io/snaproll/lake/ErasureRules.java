@@ -89,7 +89,7 @@ final class ErasureRules {
       long entryId,
       long graceEndMillis) {
     switch (step) {
-      case Command.StartErasure(Erasure erasure, int checkedVersion, List<String> partIds) -> {
+      case Command.StartErasure(Erasure erasure, int checkedVersion, List<String> partIds, _) -> {
         if (checkedVersion != schemaVersion) {
           return new Outcome.Refused(ErrorCode.UNAVAILABLE, "the schema has changed; retry");
         }

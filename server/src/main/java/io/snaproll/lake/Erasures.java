@@ -55,6 +55,11 @@ public record Erasures(
     return phase == Phase.KEY_INDEX || phase == Phase.EVENT_FILES;
   }
 
+  /** A backfill that has not begun waits, because it may read the values that are being erased. */
+  public boolean delaysBackfill(long position) {
+    return position == 0 && rewritesData();
+  }
+
   /** Returns whether the last erasure waits for the deletion of {@code files}. */
   public boolean awaitsDeletion(ReplacedFiles files) {
     return phase == Phase.REPLACED_FILES

@@ -403,13 +403,7 @@ public final class LakeState {
       case Command.StartErasure _ when !holdRules.rebuilds.isEmpty() ->
           new Outcome.Refused(
               ErrorCode.CONFLICT, "a tag is being rebuilt; GET /v1/tags reports its progress");
-      case Command.ErasureStep step ->
-          erasureRules.execute(
-              step,
-              schemaChanges.getHistory().changes().size(),
-              membershipRules.getMembership().bucketOwners().size(),
-              entry.snapshotId(),
-              getGraceEndLogTime(entry));
+      case Command.ErasureStep step -> takeErasureStep(step, entry);
       case Command.StageErasurePart(ErasurePart part) ->
           erasureParts.stagePart(part, entry.logTimeMillis());
       case Command.CommitEvents events -> commitEvents(events, entry, files);
@@ -430,11 +424,14 @@ public final class LakeState {
       case Command.UpdateSource update -> sourceRules.execute(update, entry);
       case Command.AdvanceBackfill step ->
           schemaChanges.addListedStep(step, entry.snapshotId(), rules.featureLevel());
-      case Command.TakeBackfillStep step -> schemaChanges.takeStep(step, entry);
       case Command.TakeRestatementStep step ->
           schemaChanges.takeRestatementStep(step, entry.snapshotId());
       case Command.ReportOperators report ->
           schemaChanges.reportOperators(report, entry.snapshotId());
+      case Command.TakeBackfillStep step ->
+          getErasures().delaysBackfill(step.startPosition())
+              ? new Outcome.Applied()
+              : schemaChanges.takeStep(step, entry);
       case Command.ReportBackfill report ->
           schemaChanges.report(report, entry.snapshotId(), rules.featureLevel());
       case Command.StartSplit(int newBucketId) -> {
@@ -461,6 +458,30 @@ public final class LakeState {
     }
     Outcome refusal = membershipRules.findRaiseRefusal(featureLevel);
     return refusal != null ? refusal : setRules(rules.withFeatureLevel(featureLevel));
+  }
+
+  private Outcome takeErasureStep(Command.ErasureStep step, LogEntry entry) {
+    int version = schemaChanges.getHistory().changes().size();
+    Command.ChangeSchema rowsChange =
+        step instanceof Command.StartErasure start && !getErasures().rewritesData()
+            ? start.rowsChange()
+            : null;
+    if (rowsChange != null && version >= rules.maxSchemaChangeCount()) {
+      return new Outcome.Refused(
+          ErrorCode.UNPROCESSABLE,
+          "the erasure of current rows is a schema change, and the lake has its limit of "
+              + rules.maxSchemaChangeCount());
+    }
+    Outcome outcome =
+        erasureRules.execute(
+            step,
+            version,
+            membershipRules.getMembership().bucketOwners().size(),
+            entry.snapshotId(),
+            getGraceEndLogTime(entry));
+    return rowsChange != null && outcome instanceof Outcome.Applied
+        ? changeSchema(rowsChange, entry)
+        : outcome;
   }
 
   private Outcome changeSchema(Command.ChangeSchema change, LogEntry entry) {

@@ -7,7 +7,9 @@ import io.snaproll.schema.View;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /**
  * The versions of a lake's schema that this process has read from the log. A state publishes a
@@ -41,6 +43,18 @@ public final class SchemaCatalog {
       return schemas.get(history.findVersion(snapshotId));
     }
 
+    /** Like {@link #findSchema}, without the current rows that an erasure has discarded. */
+    public Schema findShardSchema(long snapshotId) {
+      return findSchema(snapshotId).withoutDiscardedViews(getLatest());
+    }
+
+    /** Returns the views of current rows that no snapshot has any longer, not even a tagged one. */
+    public Set<Integer> listDiscardedViewIds() {
+      return schemas.stream()
+          .flatMap(schema -> schema.listDiscardedViewIds(getLatest()).stream())
+          .collect(Collectors.toUnmodifiableSet());
+    }
+
     /** Returns the named views of {@code schema} that are ready at {@code snapshotId}. */
     public List<View> listReadyViews(Schema schema, long snapshotId) {
       return schema.namedViews().stream()
@@ -50,7 +64,7 @@ public final class SchemaCatalog {
 
     /** Returns whether no view of {@code snapshotId} is known to be dropped by {@code version}. */
     public boolean keepsViewsOf(int version, long snapshotId) {
-      Schema original = findSchema(snapshotId);
+      Schema original = findShardSchema(snapshotId);
       return version <= original.version()
           || version >= schemas.size()
           || schemas.get(version).hasViewsOf(original);
@@ -94,14 +108,15 @@ public final class SchemaCatalog {
    */
   public Schema findReadSchema(long snapshotId, boolean isHeld) {
     Versions current = versions;
-    Schema original = current.findSchema(snapshotId);
     Schema latest = current.getLatest();
     return readSchemas.computeIfAbsent(
-        new ReadVersion(original.version(), latest.version(), isHeld),
-        _ ->
-            latest.hasNamedViewsOf(original) || !(isHeld || latest.hasViewsOf(original))
-                ? latest
-                : original.withLastGrants(current.schemas()));
+        new ReadVersion(current.history().findVersion(snapshotId), latest.version(), isHeld),
+        _ -> {
+          Schema original = current.findShardSchema(snapshotId);
+          return latest.hasNamedViewsOf(original) || !(isHeld || latest.hasViewsOf(original))
+              ? latest
+              : original.withLastGrants(current.schemas());
+        });
   }
 
   /**

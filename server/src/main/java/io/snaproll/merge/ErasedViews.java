@@ -58,7 +58,8 @@ record ErasedViews(Erasures erasures, SchemaCatalog catalog) {
     return erasures.count() > 0 && schema.version() < findErasureSchema().version();
   }
 
+  /** The entry that starts an erasure also drops the table's current rows. */
   private Schema findErasureSchema() {
-    return catalog.getVersions().findSchema(erasures.startSnapshotId() - 1);
+    return catalog.getVersions().findSchema(erasures.startSnapshotId());
   }
 }

@@ -9,6 +9,7 @@ import io.snaproll.ingest.kafka.KafkaConsumers;
 import io.snaproll.ingest.kafka.KafkaStatistics;
 import io.snaproll.ingest.load.LoadService;
 import io.snaproll.lake.Member.Role;
+import io.snaproll.lake.iceberg.CurrentTable;
 import io.snaproll.lake.maintenance.Maintenance;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.merge.ExchangeRetention;
@@ -175,7 +176,8 @@ public final class Node {
             number -> IndexCheckpoints.countErasedBuckets(cluster.lake(), number),
             () ->
                 new ErasedRollups(cluster.lake(), cluster.state().getRetention()).existInLake()
-                    || IndexCheckpoints.hasExpiredKeyBeforeCutoff(cluster.lake()),
+                    || IndexCheckpoints.hasExpiredKeyBeforeCutoff(cluster.lake())
+                    || CurrentTable.hasDiscardedFiles(cluster.lake()),
             (erasure, table) ->
                 CursorEraser.listUpdates(erasure, table, cluster.state()::findCursorPositions));
   }

@@ -105,22 +105,25 @@ final class DdlReader {
 
   /** Reads an optional {@code WITH (name = 'value', ...)}. */
   Map<String, String> readOptions(String... supportedNames) {
+    return tokens.acceptAll("with", "(") ? readOptionList(supportedNames) : Map.of();
+  }
+
+  /** Reads the options that follow an opening parenthesis, and the closing one. */
+  Map<String, String> readOptionList(String... supportedNames) {
     Map<String, String> options = new HashMap<>();
-    if (tokens.acceptAll("with", "(")) {
-      do {
-        String name = tokens.readName();
-        if (!List.of(supportedNames).contains(name)) {
-          throw new SchemaException(
-              "option %s is not supported; use %s"
-                  .formatted(name, String.join(" or ", supportedNames)));
-        }
-        tokens.expect("=");
-        if (options.put(name, tokens.readString()) != null) {
-          throw new SchemaException("option " + name + " is used twice");
-        }
-      } while (tokens.accept(","));
-      tokens.expect(")");
-    }
+    do {
+      String name = tokens.readName();
+      if (!List.of(supportedNames).contains(name)) {
+        throw new SchemaException(
+            "option %s is not supported; use %s"
+                .formatted(name, String.join(" or ", supportedNames)));
+      }
+      tokens.expect("=");
+      if (options.put(name, tokens.readString()) != null) {
+        throw new SchemaException("option " + name + " is used twice");
+      }
+    } while (tokens.accept(","));
+    tokens.expect(")");
     return options;
   }
 

@@ -109,7 +109,17 @@ final class DeclaredView {
     return source;
   }
 
-  /** Returns null for a view that only sums one table. */
+  /** Returns null for a view that a statement declared. */
+  @Nullable CurrentRows findCurrentRows() {
+    return source.currentRows();
+  }
+
+  boolean hasRowsOf(int tableId) {
+    CurrentRows rows = source.currentRows();
+    return rows != null && rows.table().id() == tableId;
+  }
+
+  /** Returns null for a view that only sums one table, and for current rows. */
   @Nullable ViewPlan findPlan() {
     return plan;
   }

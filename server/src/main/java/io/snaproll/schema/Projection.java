@@ -47,6 +47,21 @@ public final class Projection {
     accumulatorEvaluators = accumulators.toArray(Evaluator[]::new);
   }
 
+  private Projection(
+      Projection other, Set<Integer> readColumnIndexes, List<Evaluator> accumulators) {
+    this.readColumnIndexes = readColumnIndexes;
+    input = other.input;
+    filter = other.filter;
+    columns = other.columns;
+    target = other.target;
+    columnEvaluators = other.columnEvaluators;
+    accumulatorEvaluators = accumulators.toArray(Evaluator[]::new);
+  }
+
+  Projection withAccumulators(Set<Integer> newReadColumnIndexes, List<Evaluator> accumulators) {
+    return new Projection(this, newReadColumnIndexes, accumulators);
+  }
+
   /** Returns the table as it was when the view was created, or the columns of a join. */
   public Table input() {
     return input;

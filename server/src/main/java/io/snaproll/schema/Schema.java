@@ -25,6 +25,7 @@ public final class Schema {
   private record CompiledViews(
       List<View> all,
       ImmutableMap<String, View> byName,
+      List<View> listed,
       List<View> granted,
       ListMultimap<Integer, View> byTableId) {}
 
@@ -124,7 +125,7 @@ public final class Schema {
 
   /** Returns the views that answer the queries of their names, by ascending id. */
   public List<View> namedViews() {
-    return getViews().byName().values().asList();
+    return getViews().listed();
   }
 
   /** Returns whether the view is being built to take the name of another. */
@@ -220,9 +221,52 @@ public final class Schema {
       Grant grant = Comparators.min(lastGrantsById.getOrDefault(view.id(), Grant.NONE), limit);
       grantsById.put(view.id(), new GrantCompiler.ViewGrant(grant, null));
     }
-    return new Schema(
-        this,
-        new ViewSet(viewSet.views(), viewSet.replacementIds(), grantsById, viewSet.nextViewId()));
+    return new Schema(this, viewSet.withContent(viewSet.views(), grantsById));
+  }
+
+  /** Returns the {@link #namedViews} and the day digests of current rows, which no listing has. */
+  public List<View> queryableViews() {
+    return getViews().byName().values().asList();
+  }
+
+  /** It compiles no view. */
+  public boolean hasCurrentRows() {
+    return viewSet.views().stream().anyMatch(view -> view.findCurrentRows() != null);
+  }
+
+  /** Returns the views of this version that {@code latest} has discarded. */
+  public List<Integer> listDiscardedViewIds(Schema latest) {
+    return viewSet.views().stream()
+        .filter(latest.viewSet::hasDiscarded)
+        .map(DeclaredView::id)
+        .toList();
+  }
+
+  /** Returns the views that keep the current rows of a table, and their replacements. */
+  public List<Integer> listRowViewIds(int tableId) {
+    return viewSet.views().stream()
+        .filter(view -> view.hasRowsOf(tableId))
+        .map(DeclaredView::id)
+        .toList();
+  }
+
+  /** Returns the lowest id of a view of a table's current rows that no erasure has discarded. */
+  public int getFirstRowViewId(int tableId) {
+    return viewSet.firstRowViewIdsByTableId().getOrDefault(tableId, 0);
+  }
+
+  /**
+   * Returns this instance, or a copy without the current rows that {@code latest} has discarded.
+   */
+  public Schema withoutDiscardedViews(Schema latest) {
+    if (latest.version == version || latest.viewSet.firstRowViewIdsByTableId().isEmpty()) {
+      return this;
+    }
+    List<DeclaredView> kept =
+        viewSet.views().stream().filter(view -> !latest.viewSet.hasDiscarded(view)).toList();
+    return kept.size() == viewSet.views().size()
+        ? this
+        : new Schema(this, viewSet.withContent(kept, viewSet.grantsById()));
   }
 
   List<Table> declaredTables() {
@@ -260,6 +304,7 @@ public final class Schema {
     return new CompiledViews(
         all,
         Maps.uniqueIndex(named, View::name),
+        named.stream().filter(view -> !view.name().endsWith(CurrentRows.DAYS_SUFFIX)).toList(),
         named.stream().filter(view -> getGrant(view) != Grant.NONE).toList(),
         byTableId.build());
   }

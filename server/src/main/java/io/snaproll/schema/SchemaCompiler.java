@@ -160,7 +160,7 @@ final class SchemaCompiler {
     DdlReader reader = new DdlReader(statement);
     if (!sources.tryCompileStatement(reader)
         && !viewStatements.tryCompileStatement(statement, reader)
-        && !tableStatements.tryCompileStatement(statement, reader.tokens)) {
+        && !tableStatements.tryCompileStatement(statement, reader)) {
       throw new SchemaException(
           ValueText.quote(statement.toString())
               + " is not supported; use CREATE TABLE"

@@ -70,6 +70,13 @@ public record SchemaDefinition(
     return SchemaCompiler.validateDdl(base, ddl);
   }
 
+  /**
+   * Returns the change that discards a table's current rows at all snapshots, and rebuilds them.
+   */
+  public static SchemaDefinition captureDiscard(Schema base, Table table) {
+    return capture(base, CurrentRowsStatements.formatDiscard(table));
+  }
+
   public Schema compile() {
     return SchemaCompiler.compile(null, this);
   }

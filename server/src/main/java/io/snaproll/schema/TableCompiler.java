@@ -5,6 +5,7 @@ import io.snaproll.schema.syntax.Expression.TypeName;
 import io.snaproll.schema.syntax.TokenReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Parses and compiles one CREATE TABLE statement or added column. */
@@ -21,6 +22,7 @@ final class TableCompiler {
   private final List<Expression> conditions = new ArrayList<>();
   private final List<Check> checks = new ArrayList<>();
   private final List<TextType> textTypes = new ArrayList<>();
+  private Map<String, String> options = Map.of();
 
   TableCompiler(DdlReader reader) {
     this.reader = reader;
@@ -63,7 +65,10 @@ final class TableCompiler {
       parseElement();
     } while (tokens.accept(","));
     tokens.expect(")");
-    String versionName = reader.readOptions(VERSION_OPTION).get(VERSION_OPTION);
+    options =
+        reader.readOptions(
+            VERSION_OPTION, CurrentRowsStatements.TIME_OPTION, CurrentRowsStatements.SORT_OPTION);
+    String versionName = options.get(VERSION_OPTION);
     tokens.expectEnd();
     DdlReader.requireDistinct(columns.stream().map(Column::name));
     if (keyNames.isEmpty()) {
@@ -81,6 +86,11 @@ final class TableCompiler {
     conditions.forEach(condition -> checks.add(compiler.compileCheck(condition)));
     return new Table(
         id, name, 0, columns, columns.size(), keyIndexes, versionIndex, createConstraints());
+  }
+
+  /** Returns those of the CREATE TABLE statement that was compiled. */
+  Map<String, String> getOptions() {
+    return options;
   }
 
   private Table.Constraints createConstraints() {

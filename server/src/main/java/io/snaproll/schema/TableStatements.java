@@ -3,6 +3,7 @@ package io.snaproll.schema;
 import io.snaproll.schema.syntax.StatementText;
 import io.snaproll.schema.syntax.TokenReader;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles the statements of a script that create and alter tables. One thread uses it. */
@@ -11,6 +12,9 @@ final class TableStatements {
   private final List<Table> tables;
   private final ViewStatements views;
   private final ArrangementPool arrangements;
+  private final CurrentRowsStatements currentRows;
+
+  private record CreatedTable(Table table, Map<String, String> options) {}
 
   /** {@code tables} is indexed by id, and the statements change it. */
   TableStatements(
@@ -22,6 +26,7 @@ final class TableStatements {
     this.tables = tables;
     this.views = views;
     this.arrangements = arrangements;
+    currentRows = new CurrentRowsStatements(tables, views);
   }
 
   static @Nullable Table findTable(List<Table> tables, String name) {
@@ -40,13 +45,24 @@ final class TableStatements {
   }
 
   /** Returns false, and reads nothing, if the statement is of another kind. */
-  boolean tryCompileStatement(StatementText statement, TokenReader tokens) {
+  boolean tryCompileStatement(StatementText statement, DdlReader reader) {
+    if (!currentRows.tryCompileStatement(reader) && !tryChangeTable(statement, reader.tokens)) {
+      return false;
+    }
+    currentRows.updateViews();
+    return true;
+  }
+
+  private boolean tryChangeTable(StatementText statement, TokenReader tokens) {
     if (tokens.acceptAll("create", "table")) {
       boolean skipsExisting = tokens.acceptAll("if", "not", "exists");
-      Table table = DdlReader.compileInGrammar(statement, script.ddlVersion(), this::compileTable);
+      CreatedTable created =
+          DdlReader.compileInGrammar(statement, script.ddlVersion(), this::compileTable);
+      Table table = created.table;
       if (!skipsExisting
           || (findTable(tables, table.name()) == null && views.findViews(table.name()).isEmpty())) {
         tables.add(table);
+        currentRows.setOptions(table, created.options);
       }
       return true;
     }
@@ -61,11 +77,12 @@ final class TableStatements {
     return false;
   }
 
-  private Table compileTable(DdlReader reader) {
+  private CreatedTable compileTable(DdlReader reader) {
     reader.tokens.acceptAll("create", "table");
     reader.tokens.acceptAll("if", "not", "exists");
-    return new TableCompiler(reader)
-        .compileTable(tables.size(), script.zones(), script.ddlVersion());
+    TableCompiler compiler = new TableCompiler(reader);
+    Table table = compiler.compileTable(tables.size(), script.zones(), script.ddlVersion());
+    return new CreatedTable(table, compiler.getOptions());
   }
 
   private Table compileAddedColumn(DdlReader reader) {

@@ -228,6 +228,13 @@ public final class View {
     return layout.unitDimensionIndex();
   }
 
+  /**
+   * Returns the name of the view that has each day's count and digest of a table's current rows.
+   */
+  public static String formatDayDigestsName(String tableName) {
+    return tableName + CurrentRows.DAYS_SUFFIX;
+  }
+
   /** Returns null unless the view has the current rows of the table of its name. */
   public @Nullable RowKey findRowKey() {
     return layout.rowKey();

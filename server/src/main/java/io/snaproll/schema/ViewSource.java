@@ -11,7 +11,12 @@ import org.jspecify.annotations.Nullable;
  * release does not change it. The text takes less memory than its tokens. Immutable; the methods
  * need the stack of a {@link CompilerThread}.
  */
-record ViewSource(String sql, int ddlVersion, ZoneResolver zones, ViewInputs inputs) {
+record ViewSource(
+    String sql,
+    int ddlVersion,
+    ZoneResolver zones,
+    ViewInputs inputs,
+    @Nullable CurrentRows currentRows) {
   /** The words up to the view's name. */
   record Prefix(boolean replaces, boolean skipsExisting, String name) {
     /** Returns null, and reads nothing, if the statement is of another kind. */
@@ -30,7 +35,7 @@ record ViewSource(String sql, int ddlVersion, ZoneResolver zones, ViewInputs inp
   }
 
   ViewSource withInputs(ViewInputs otherInputs) {
-    return new ViewSource(sql, ddlVersion, zones, otherInputs);
+    return new ViewSource(sql, ddlVersion, zones, otherInputs, currentRows);
   }
 
   TermCompiler createTermCompiler() {
@@ -38,7 +43,7 @@ record ViewSource(String sql, int ddlVersion, ZoneResolver zones, ViewInputs inp
   }
 
   boolean needsPlan() {
-    return parse(ViewStatement::parse).findSummedTable(inputs) == null;
+    return currentRows == null && parse(ViewStatement::parse).findSummedTable(inputs) == null;
   }
 
   ViewDeclaration bindDeclaration(String name) {
@@ -50,6 +55,11 @@ record ViewSource(String sql, int ddlVersion, ZoneResolver zones, ViewInputs inp
 
   View compileView(
       int viewId, String name, @Nullable ViewPlan plan, Supplier<ViewDeclaration> declaration) {
+    if (currentRows != null) {
+      Table table = currentRows.table();
+      var compiler = new ExpressionCompiler(Scope.ofTable(table.name(), table), zones, ddlVersion);
+      return currentRows.compileView(viewId, parse(ViewStatement::parse), compiler, declaration);
+    }
     return plan == null
         ? parse(this::compileSums).createView(viewId, name, declaration)
         : new PlanBinder(inputs.tables(), zones, ddlVersion)

@@ -1,5 +1,7 @@
 package io.snaproll.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import io.snaproll.schema.syntax.StatementText;
 import io.snaproll.schema.syntax.TokenReader;
@@ -42,6 +44,7 @@ final class ViewStatements {
   /** Keeps the script's new views from being compiled again. */
   private final List<View> validatedViews = new ArrayList<>();
 
+  private final Map<Integer, Integer> firstRowViewIdsByTableId = new HashMap<>();
   private final int firstViewId;
   private int nextViewId;
 
@@ -59,6 +62,7 @@ final class ViewStatements {
     if (base != null) {
       views.addAll(base.viewSet().views());
       replacementIds.addAll(base.viewSet().replacementIds());
+      firstRowViewIdsByTableId.putAll(base.viewSet().firstRowViewIdsByTableId());
       nextViewId = base.nextViewId();
     }
     firstViewId = nextViewId;
@@ -128,12 +132,17 @@ final class ViewStatements {
     }
     plannedOutputs.forEach((viewId, output) -> plans.put(viewId, arrangements.createPlan(output)));
     return new ViewSet(
-        List.copyOf(views), Set.copyOf(replacementIds), grants.copyGrants(), nextViewId);
+        List.copyOf(views),
+        Set.copyOf(replacementIds),
+        grants.copyGrants(),
+        Map.copyOf(firstRowViewIdsByTableId),
+        nextViewId);
   }
 
   private void createView(ViewSource.Prefix prefix, StatementText statement) {
     String name = prefix.name();
-    List<DeclaredView> existing = findViews(name);
+    List<DeclaredView> existing =
+        findViews(name).stream().filter(view -> view.findCurrentRows() == null).toList();
     if (prefix.skipsExisting()
         && (!existing.isEmpty() || TableStatements.findTable(tables, name) != null)) {
       return;
@@ -179,11 +188,12 @@ final class ViewStatements {
 
   private ViewSource findInputs(String sql) {
     List<DeclaredView> newestViews =
-        replacementIds.isEmpty()
-            ? views
-            : views.stream().filter(view -> view.equals(findNewest(view.lineageId()))).toList();
+        views.stream()
+            .filter(view -> view.findCurrentRows() == null)
+            .filter(view -> replacementIds.isEmpty() || view.equals(findNewest(view.lineageId())))
+            .toList();
     return new ViewSource(
-        sql, script.ddlVersion(), script.zones(), ViewInputs.find(sql, tables, newestViews));
+        sql, script.ddlVersion(), script.zones(), ViewInputs.find(sql, tables, newestViews), null);
   }
 
   /** The replacements of separate changes switch or fail separately. */
@@ -257,6 +267,13 @@ final class ViewStatements {
     if (view.id() >= firstViewId) {
       return;
     }
+    CurrentRows rows = view.findCurrentRows();
+    if (rows != null) {
+      listRowViews(rows.table().id()).stream()
+          .map(other -> requireNonNull(other.findCurrentRows()))
+          .forEach(this::defineCurrentRows);
+      return;
+    }
     requireStableDefinition(view);
     ViewSource source =
         view.source().withInputs(view.source().inputs().update(tables, view.listParents()));
@@ -311,6 +328,7 @@ final class ViewStatements {
     }
     String newName = reader.readName();
     for (DeclaredView view : skipsMissing ? findViews(name) : getViews(name)) {
+      requireDeclared(view);
       views.set(views.indexOf(view), view.withName(newName, script.version()));
     }
   }
@@ -321,7 +339,84 @@ final class ViewStatements {
         reader.tokens.readList(reader::readName).stream()
             .flatMap(name -> (skipsMissing ? findViews(name) : getViews(name)).stream())
             .toList();
+    dropped.forEach(ViewStatements::requireDeclared);
     dropViews(dropped, reader.readCascade());
+  }
+
+  private static void requireDeclared(DeclaredView view) {
+    if (view.findCurrentRows() != null) {
+      throw new SchemaException(
+          "%1$s is a table; ALTER TABLE %1$s RESET (time_column, sort_columns) drops its current rows"
+              .formatted(view));
+    }
+  }
+
+  /** Returns the newest definition of one of the views of a table's current rows, or null. */
+  @Nullable CurrentRows findCurrentRows(int tableId, CurrentRows.Kind kind) {
+    DeclaredView view = findRowView(tableId, kind);
+    return view == null ? null : view.findCurrentRows();
+  }
+
+  List<Integer> listTablesWithCurrentRows() {
+    return views.stream()
+        .flatMap(view -> Stream.ofNullable(view.findCurrentRows()))
+        .map(rows -> rows.table().id())
+        .distinct()
+        .toList();
+  }
+
+  /** Creates the view, or its replacement. */
+  void defineCurrentRows(CurrentRows rows) {
+    DeclaredView previous = findRowView(rows.table().id(), rows.kind());
+    DeclaredView view = declareRowView(rows, previous);
+    if (previous == null) {
+      views.add(view);
+    } else {
+      addReplacement(previous, view);
+    }
+  }
+
+  void dropCurrentRows(int tableId, CurrentRows.Kind kind) {
+    DeclaredView view = findRowView(tableId, kind);
+    if (view != null) {
+      findViews(view.lineageId()).forEach(this::removeView);
+    }
+  }
+
+  /** Unlike a replacement, the new views have their names at once, and no tag keeps the old. */
+  void discardCurrentRows(int tableId) {
+    firstRowViewIdsByTableId.put(tableId, nextViewId);
+    for (DeclaredView previous : listRowViews(tableId)) {
+      DeclaredView view = declareRowView(requireNonNull(previous.findCurrentRows()), previous);
+      grants.inheritGrant(previous, view);
+      findViews(previous.lineageId()).forEach(this::removeView);
+      views.add(view);
+    }
+  }
+
+  private DeclaredView declareRowView(CurrentRows rows, @Nullable DeclaredView previous) {
+    int viewId = nextViewId++;
+    var ids =
+        new DeclaredView.Ids(viewId, previous == null ? viewId : previous.lineageId(), viewId);
+    ViewInputs inputs = ViewInputs.find(rows.table().name(), tables, List.of());
+    var source =
+        new ViewSource(rows.formatStatement(), script.ddlVersion(), script.zones(), inputs, rows);
+    return declareView(ids, rows.formatName(), source);
+  }
+
+  private List<DeclaredView> listRowViews(int tableId) {
+    return Stream.of(CurrentRows.Kind.values())
+        .flatMap(kind -> Stream.ofNullable(findRowView(tableId, kind)))
+        .toList();
+  }
+
+  private @Nullable DeclaredView findRowView(int tableId, CurrentRows.Kind kind) {
+    for (DeclaredView view : views.reversed()) {
+      if (view.hasRowsOf(tableId) && requireNonNull(view.findCurrentRows()).kind() == kind) {
+        return view;
+      }
+    }
+    return null;
   }
 
   /** Drops the views with their replacements, and with {@code cascades} their dependants too. */
@@ -352,7 +447,9 @@ final class ViewStatements {
   /** Returns each name once for each lineage that has it. */
   Stream<String> streamNames() {
     Set<Integer> lineageIds = new HashSet<>();
-    return views.stream().filter(view -> lineageIds.add(view.lineageId())).map(DeclaredView::name);
+    return views.stream()
+        .filter(view -> view.findCurrentRows() == null && lineageIds.add(view.lineageId()))
+        .map(DeclaredView::name);
   }
 
   private @Nullable DeclaredView findNewest(int lineageId) {

@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.snaproll.cluster.LogFollower;
 import io.snaproll.cluster.Proposer;
 import io.snaproll.common.RequestException;
+import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Erasure;
 import io.snaproll.lake.ErasurePart;
@@ -15,6 +16,7 @@ import io.snaproll.lake.Retention;
 import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.schema.RowText;
 import io.snaproll.schema.Schema;
+import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.ValueText;
 import java.time.Duration;
@@ -25,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** {@code POST} and {@code GET /v1/erasure}, and {@code POST /v1/erasure/parts}, on any node. */
@@ -74,10 +77,27 @@ final class ErasureEndpoints {
             ? List.of()
             : readTexts(parts, "part_ids");
     var command = new Command.StartErasure(erasure, versions.getLatest().version(), partIds);
+    Command.ChangeSchema rowsChange = createRowsChange(versions, table);
     return sourceCheck
         .apply(command)
+        .thenApply(checked -> checked.withRowsChange(rowsChange))
         .thenCompose(checked -> Proposals.propose(proposer, baseSnapshotId, checked))
         .thenApply(_ -> getProgress());
+  }
+
+  /** Returns null if no snapshot has current rows of the table. */
+  private Command.@Nullable ChangeSchema createRowsChange(
+      SchemaCatalog.Versions versions, Table table) {
+    Schema latest = versions.getLatest();
+    if (versions.schemas().stream()
+        .flatMap(schema -> schema.listRowViewIds(table.id()).stream())
+        .noneMatch(viewId -> viewId >= latest.getFirstRowViewId(table.id()))) {
+      return null;
+    }
+    return Command.ChangeSchema.create(
+        latest,
+        SchemaDefinition.captureDiscard(latest, table),
+        Backfill.computeStepCount(log.getState().getLatest().totalRowCount()));
   }
 
   CompletableFuture<ApiResponse> stagePart(ApiRequest request) {
@@ -126,7 +146,11 @@ final class ErasureEndpoints {
                 .stream(),
             Arrays.stream(retention.listHeldSnapshotIds()).mapToObj(versions::findSchema))
         .distinct()
-        .flatMap(schema -> schema.views().stream())
+        .flatMap(
+            schema -> {
+              List<Integer> rowViewIds = schema.listRowViewIds(table.id());
+              return schema.views().stream().filter(view -> !rowViewIds.contains(view.id()));
+            })
         .filter(view -> view.readsColumn(table.id(), index))
         .findFirst()
         .ifPresent(

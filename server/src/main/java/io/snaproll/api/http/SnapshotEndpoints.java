@@ -143,7 +143,7 @@ final class SnapshotEndpoints {
   }
 
   private void checkNoViewReadsErasedColumn(Erasures erasures, long snapshotId) {
-    for (View view : lake.catalog().getVersions().findSchema(snapshotId).views()) {
+    for (View view : lake.catalog().getVersions().findShardSchema(snapshotId).views()) {
       String columnName = erasures.findColumnOf(view);
       if (columnName != null) {
         throw new RequestException(

@@ -1,11 +1,15 @@
 package io.snaproll.lake.iceberg;
 
 import io.snaproll.lake.datafile.FieldIds;
+import io.snaproll.lake.datafile.RowFileWriter;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.Table;
+import io.snaproll.schema.View;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.NameMapping;
@@ -13,7 +17,7 @@ import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 
-/** The columns of a packed event file in Iceberg's terms. */
+/** The columns of packed event files and of current rows in Iceberg's terms. */
 final class IcebergSchema {
   /** Iceberg reserves {@code _deleted}, the column's name in the files, for a column of its own. */
   private static final NestedField DELETE_FIELD =
@@ -32,6 +36,23 @@ final class IcebergSchema {
           NestedField.optional(FieldIds.ofColumn(i), column.name(), convertType(column.type())));
     }
     return new Schema(fields);
+  }
+
+  static Schema convertRows(View rows) {
+    List<NestedField> fields = new ArrayList<>();
+    Set<Integer> keyIds = new HashSet<>();
+    for (RowFileWriter.Field field : RowFileWriter.listFields(rows)) {
+      String name = field.column().name();
+      Type type = convertType(field.column().type());
+      fields.add(
+          field.isRequired()
+              ? NestedField.required(field.id(), name, type)
+              : NestedField.optional(field.id(), name, type));
+      if (field.isKey()) {
+        keyIds.add(field.id());
+      }
+    }
+    return new Schema(fields, keyIds);
   }
 
   /** Files of releases 1 to 3 have no field ids, so a reader finds their columns by these names. */

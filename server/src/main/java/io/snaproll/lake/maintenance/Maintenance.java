@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -145,12 +146,17 @@ public final class Maintenance {
    * library's code has no interrupt checks, and a starved thread would outlast a shutdown.
    */
   public void startTask(String jobName, StoreTask task) {
+    startTask(jobName, ownMembership::isLeader, task);
+  }
+
+  /** Like {@link #startTask(String, StoreTask)}, in each interval in which {@code isAssigned}. */
+  public void startTask(String jobName, BooleanSupplier isAssigned, StoreTask task) {
     Executor executor = environment.createExecutor("maintenance-" + jobName, 1);
     repeat(
         jobName,
         executor,
         intervalMillis,
-        () -> ownMembership.isLeader() ? toJob(task).run() : Job.done());
+        () -> isAssigned.getAsBoolean() ? toJob(task).run() : Job.done());
   }
 
   private static Job toJob(StoreTask task) {

@@ -12,6 +12,7 @@ import io.snaproll.api.http.HttpServer;
 import io.snaproll.api.http.NodeMetrics;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.TcpTransport;
+import io.snaproll.export.CurrentRowsPublisher;
 import io.snaproll.ingest.kafka.KafkaIngest;
 import io.snaproll.ingest.kafka.KafkaSettings;
 import io.snaproll.ingest.source.SourceService;
@@ -25,6 +26,7 @@ import io.snaproll.node.IngestPath;
 import io.snaproll.node.MaintenanceSchedule;
 import io.snaproll.node.Node;
 import io.snaproll.node.SourceConnectors;
+import io.snaproll.query.coordinate.ServeService;
 import io.snaproll.rollup.replica.RollupStorage;
 import io.snaproll.runtime.Logging;
 import io.snaproll.runtime.ShutdownHook;
@@ -37,6 +39,7 @@ import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
@@ -176,6 +179,7 @@ public final class NodeProcess {
                         node.getCluster().lake(),
                         node.getCluster().log())
                     ::publishIfDue);
+        node.findServe().ifPresent(serve -> startCurrentRows(node, serve, schedule));
         LOG.atInfo()
             .addKeyValue("url", self.formatUrl())
             .addKeyValue("roles", self.roles())
@@ -192,6 +196,31 @@ public final class NodeProcess {
       }
     }
     node.findMerge().ifPresent(MergeService::close);
+  }
+
+  /** The log names the publisher: its first serving member, and a reader only if all are. */
+  private static void startCurrentRows(
+      Node node, ServeService serve, MaintenanceSchedule schedule) {
+    Cluster cluster = node.getCluster();
+    CurrentRowsPublisher publisher =
+        new CurrentRowsPublisher(
+            cluster.environment(),
+            cluster.lake(),
+            cluster::state,
+            cluster.proposer(),
+            cluster.memory(),
+            serve,
+            schedule.maintenanceIntervalMillis());
+    node.getMaintenance()
+        .startTask(
+            "iceberg-current",
+            () ->
+                cluster.state().getMembership().listMembers(Member.Role.SERVE).stream()
+                        .min(Comparator.comparing(Member::isReader))
+                        .filter(cluster.self()::equals)
+                        .isPresent()
+                    && serve.isCaughtUp(),
+            publisher::publishIfDue);
   }
 
   private static void startWarmUp(

@@ -296,6 +296,8 @@ public final class BackfillDriver {
   }
 
   private List<Backfill> listActiveBackfills() {
-    return lake.catalog().getVersions().listActiveBackfills();
+    return lake.catalog().getVersions().listActiveBackfills().stream()
+        .filter(backfill -> !lake.catalog().getErasures().delaysBackfill(backfill.getPosition()))
+        .toList();
   }
 }

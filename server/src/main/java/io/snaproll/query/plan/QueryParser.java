@@ -20,7 +20,7 @@ public final class QueryParser {
     this.schema = schema;
     ShapeBudget shapeBudget = new ShapeBudget();
     schema.views().forEach(view -> viewsById.put(view.id(), ViewColumns.of(view, shapeBudget)));
-    schema.namedViews().forEach(view -> viewsByName.put(view.name(), viewsById.get(view.id())));
+    schema.queryableViews().forEach(view -> viewsByName.put(view.name(), viewsById.get(view.id())));
   }
 
   public int getSchemaVersion() {

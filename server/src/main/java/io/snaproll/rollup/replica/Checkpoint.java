@@ -1,8 +1,10 @@
 package io.snaproll.rollup.replica;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.rollup.segment.SegmentReference;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The manifest of a shard at a range of snapshots: the chain of segments whose sum it is. Chains
@@ -12,6 +14,7 @@ import java.util.List;
  * @param firstSnapshotId the history in the last segment serves the snapshots from this one on
  * @param schemaVersion the segments lack the views that were dropped by this version
  * @param segments oldest first
+ * @param discardVersion the segments also lack the current rows that this later version discards
  */
 record Checkpoint(
     String lakeId,
@@ -19,7 +22,25 @@ record Checkpoint(
     long firstSnapshotId,
     long snapshotId,
     int schemaVersion,
-    List<SegmentReference> segments) {
+    List<SegmentReference> segments,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer discardVersion) {
+  Checkpoint(
+      String lakeId,
+      int shardId,
+      long firstSnapshotId,
+      long snapshotId,
+      int schemaVersion,
+      List<SegmentReference> segments) {
+    this(lakeId, shardId, firstSnapshotId, snapshotId, schemaVersion, segments, null);
+  }
+
+  /**
+   * Returns the version that a node must know, or it would take a missing view for an empty one.
+   */
+  int getRequiredVersion() {
+    return discardVersion == null ? schemaVersion : discardVersion;
+  }
+
   /** Every shard has an implicit, empty checkpoint at snapshot 0. */
   static Checkpoint createInitial(LakeConfig config, int shardId) {
     return new Checkpoint(config.findWriterId(0), shardId, 0, 0, 0, List.of());

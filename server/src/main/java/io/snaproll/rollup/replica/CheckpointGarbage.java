@@ -136,10 +136,19 @@ final class CheckpointGarbage {
     for (long heldId : heldIds) {
       Long id = ids.ceiling(heldId);
       // A later one with an erased view stays until CheckpointWriter.separateHolds has replaced it.
-      if (id == null || id != heldId || !erasedRollups.existIn(checkpoints, shardId, id)) {
+      if (id == null || id != heldId || !mustDelete(shardId, id, erasedRollups)) {
         expiredIds.remove(id);
       }
     }
     expiredIds.forEach(id -> keys.add(ShardCheckpoints.getKey(shardId, id)));
+  }
+
+  /** A checkpoint with erased current rows is rewritten in place, so it is read again. */
+  private boolean mustDelete(int shardId, long id, ErasedRollups erasedRollups) throws IOException {
+    ShardCheckpoints.Stored stored =
+        erasedRollups.existIn(checkpoints, shardId, id) ? checkpoints.read(shardId, id) : null;
+    return stored != null
+        && erasedRollups.existIn(stored.checkpoint().segments())
+        && !erasedRollups.canRewrite(stored.checkpoint());
   }
 }

@@ -6,6 +6,7 @@ import com.github.luben.zstd.Zstd;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Retention;
+import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.rollup.LegacyCheckpoint;
 import io.snaproll.rollup.Shard;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -234,7 +236,7 @@ final class CheckpointWriter {
   /**
    * Gives held snapshots checkpoints of their own where a history is kept for a few of them alone,
    * which frees it and spares their readers the subtraction. A checkpoint that an erasure must
-   * delete is separated at any cost.
+   * delete is separated at any cost, and one of a held snapshot is rewritten without current rows.
    */
   void separateHolds(int shardId, Retention retention) throws IOException {
     ErasedRollups erasedRollups = new ErasedRollups(lake, retention);
@@ -252,12 +254,13 @@ final class CheckpointWriter {
           isErased || (to - from <= MAX_SEPARATED_HOLD_COUNT && heldIds[to - 1] < sharedId);
       ShardCheckpoints.Stored shared = separates ? readStored(shardId, sharedId) : null;
       // In ascending order, because each hides the shared one from all earlier snapshots.
-      for (int i = from; shared != null && i < to && heldIds[i] < sharedId; i++) {
+      for (int i = from; shared != null && i < to; i++) {
         if (heldIds[i] >= shared.checkpoint().firstSnapshotId()
+            && (heldIds[i] < sharedId || erasedRollups.canRewrite(shared.checkpoint()))
             && (isErased || isWorthSeparating(shared.checkpoint(), heldIds[i]))) {
           boolean keepsViews = checkpoints.keepsViewsOf(shared.checkpoint(), heldIds[i]);
           new CheckpointWriter(this, keepsViews ? heldIds[i] : ChangeFeed.END_OF_LOG)
-              .writeEarlier(shared.checkpoint(), heldIds[i]);
+              .writeEarlier(shared.checkpoint(), heldIds[i], erasedRollups);
         }
       }
     }
@@ -273,7 +276,8 @@ final class CheckpointWriter {
                         * Math.max(MIN_WEIGHT_BYTES, segment.historyBytes()));
   }
 
-  private void writeEarlier(Checkpoint shared, long snapshotId) throws IOException {
+  private void writeEarlier(Checkpoint shared, long snapshotId, ErasedRollups erasedRollups)
+      throws IOException {
     List<SegmentReference> chain = shared.segments();
     // A power loss can bring back an expired checkpoint, whose segments only this node still has.
     for (SegmentReference segment : chain) {
@@ -289,7 +293,10 @@ final class CheckpointWriter {
     if (!chain.isEmpty() && chain.getLast().lastSnapshotId() > snapshotId) {
       draft.mergeSegments(chain.size() - 1, chain.size(), snapshotId);
     }
-    draft.publish(snapshotId);
+    if (erasedRollups.existIn(draft.chain)) {
+      draft.removeDroppedViews(snapshotId);
+    }
+    draft.publish(snapshotId, erasedRollups::canRewrite);
   }
 
   /** Returns the newest checkpoint up to a snapshot since which {@code shard} has all changes. */
@@ -329,12 +336,12 @@ final class CheckpointWriter {
   private ShardCheckpoints.@Nullable Stored readStored(int shardId, long snapshotId)
       throws IOException {
     ShardCheckpoints.Stored stored = checkpoints.read(shardId, snapshotId);
-    checkSchemaVersion(stored == null ? 0 : stored.checkpoint().schemaVersion());
+    checkSchemaVersion(stored == null ? 0 : stored.checkpoint().getRequiredVersion());
     return stored;
   }
 
   private Schema getSchema() {
-    return lake.catalog().getVersions().findSchema(targetId);
+    return lake.catalog().getVersions().findShardSchema(targetId);
   }
 
   /** A checkpoint lacks any view that was dropped, which this node would take for an empty one. */
@@ -438,23 +445,31 @@ final class CheckpointWriter {
     /** The schema is read last, so it is at least the one by which any view was left out. */
     Checkpoint toCheckpoint(long firstSnapshotId) {
       Schema schema = legacySchema == null ? getSchema() : legacySchema;
+      SchemaCatalog.Versions versions = lake.catalog().getVersions();
+      Schema declared = versions.schemas().get(schema.version());
+      boolean lacksRows = !declared.withoutDiscardedViews(versions.getLatest()).equals(declared);
       return new Checkpoint(
           lake.config().findWriterId(snapshotId),
           shardId,
           firstSnapshotId,
           snapshotId,
           schema.version(),
-          List.copyOf(chain));
+          List.copyOf(chain),
+          lacksRows ? versions.getLatest().version() : null);
     }
 
     Checkpoint publish(long firstSnapshotId) throws IOException {
+      return publish(firstSnapshotId, _ -> false);
+    }
+
+    Checkpoint publish(long firstSnapshotId, Predicate<Checkpoint> isObsolete) throws IOException {
       for (SegmentReference reference : chain) {
         if (!inherited.contains(reference)) {
           segments.uploadSegment(reference);
         }
       }
       Checkpoint checkpoint = toCheckpoint(firstSnapshotId);
-      checkpoints.write(checkpoint, targetId);
+      checkpoints.write(checkpoint, targetId, isObsolete);
       return checkpoint;
     }
 

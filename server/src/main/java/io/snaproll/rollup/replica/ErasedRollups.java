@@ -23,12 +23,16 @@ public final class ErasedRollups {
   private final long startSnapshotId;
   private final List<Integer> viewIds;
 
+  /** Current rows, which a pin or a tag does not keep from an erasure. */
+  private final Set<Integer> discardedIds;
+
   public ErasedRollups(Lake lake, Retention retention) {
     this.lake = lake;
     Erasures erasures = lake.catalog().getErasures();
     SchemaCatalog.Versions versions = lake.catalog().getVersions();
     startSnapshotId = erasures.startSnapshotId();
     boolean isRunning = erasures.phase() != Erasures.Phase.COMPLETE;
+    discardedIds = isRunning ? versions.listDiscardedViewIds() : Set.of();
     viewIds =
         versions.schemas().stream()
             .limit(!isRunning ? 0 : versions.history().findVersion(startSnapshotId))
@@ -36,6 +40,7 @@ public final class ErasedRollups {
             .filter(
                 view ->
                     erasures.last().isReadBy(view)
+                        || discardedIds.contains(view.id())
                         || (erasures.hasColumnOf(view) && !isHeld(view, versions, retention)))
             .map(View::id)
             .filter(id -> versions.findSchema(startSnapshotId).findView(id).isEmpty())
@@ -55,9 +60,19 @@ public final class ErasedRollups {
     return checkpoint != null && existIn(checkpoint.segments());
   }
 
-  private boolean existIn(List<SegmentReference> segments) {
+  /** Returns whether a copy of {@code checkpoint} for its own snapshot would have no such view. */
+  boolean canRewrite(Checkpoint checkpoint) {
+    List<Integer> otherIds = viewIds.stream().filter(id -> !discardedIds.contains(id)).toList();
+    return existIn(checkpoint.segments()) && !hasAnyView(checkpoint.segments(), otherIds);
+  }
+
+  boolean existIn(List<SegmentReference> segments) {
+    return hasAnyView(segments, viewIds);
+  }
+
+  private static boolean hasAnyView(List<SegmentReference> segments, List<Integer> ids) {
     return segments.stream()
-        .anyMatch(segment -> viewIds.stream().anyMatch(id -> ShardEncoder.hasView(segment, id)));
+        .anyMatch(segment -> ids.stream().anyMatch(id -> ShardEncoder.hasView(segment, id)));
   }
 
   /** Returns whether a change log or segment may still have such a view. Blocks on the store. */

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -205,6 +206,12 @@ final class ShardCheckpoints {
    * @throws IllegalStateException if that one has other cells, in which case it is deleted
    */
   void write(Checkpoint checkpoint, long targetId) throws IOException {
+    write(checkpoint, targetId, _ -> false);
+  }
+
+  /** Like {@link #write(Checkpoint, long)}, but also replaces one that {@code isObsolete}. */
+  void write(Checkpoint checkpoint, long targetId, Predicate<Checkpoint> isObsolete)
+      throws IOException {
     checkArgument(checkpoint.hasOrderedSegments(), "the segments of %s overlap", checkpoint);
     String key = getKey(checkpoint.shardId(), checkpoint.snapshotId());
     byte[] content = Json.encode(FORMAT, checkpoint);
@@ -212,7 +219,7 @@ final class ShardCheckpoints {
       Stored existing = read(checkpoint.shardId(), checkpoint.snapshotId());
       if (existing != null && existing.legacyContent == null) {
         checkEqualSums(existing.checkpoint, checkpoint);
-        if (keepsViewsOf(existing.checkpoint, targetId)) {
+        if (keepsViewsOf(existing.checkpoint, targetId) && !isObsolete.test(existing.checkpoint)) {
           return;
         }
       }

@@ -125,7 +125,7 @@ public final class ShardReplay {
     }
 
     Schema getSchema() {
-      return lake.catalog().getVersions().findSchema(targetId);
+      return lake.catalog().getVersions().findShardSchema(targetId);
     }
 
     CheckpointWriter createWriter(BooleanSupplier isCancelled) {

@@ -78,7 +78,7 @@ public final class Main {
   public static int runVerify(String name, RecomputeEngine.Factory engineFactory, String[] args) {
     Locale.setDefault(Locale.ROOT);
     CommandLine commandLine =
-        new CommandLine(new VerifyCommand(engineFactory)).setCommandName(name);
+        new CommandLine(new VerifyCommand(engineFactory, null)).setCommandName(name);
     commandLine.getCommandSpec().mixinStandardHelpOptions(true);
     configureUsage(commandLine);
     return runProgram(configureProgram(commandLine), args);

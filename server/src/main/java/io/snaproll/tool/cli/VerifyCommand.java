@@ -1,6 +1,8 @@
 package io.snaproll.tool.cli;
 
 import io.snaproll.lake.Lake;
+import io.snaproll.lake.PublishedRows;
+import io.snaproll.lake.iceberg.CurrentTableReader;
 import io.snaproll.store.ObjectStores;
 import io.snaproll.tool.client.NodeClient;
 import io.snaproll.tool.verify.DuckDbEngine;
@@ -46,12 +48,15 @@ final class VerifyCommand extends BaseCommand {
   @Mixin private final WorkspaceOptions workspaceOptions = new WorkspaceOptions();
 
   private final RecomputeEngine.Factory engineFactory;
+  private final PublishedRows.@Nullable Finder publishedRows;
 
   VerifyCommand() {
-    this(DuckDbEngine::new);
+    this(DuckDbEngine::open, CurrentTableReader::findRows);
   }
 
-  VerifyCommand(RecomputeEngine.Factory engineFactory) {
+  VerifyCommand(
+      RecomputeEngine.Factory engineFactory, PublishedRows.@Nullable Finder publishedRows) {
+    this.publishedRows = publishedRows;
     this.engineFactory = engineFactory;
   }
 
@@ -79,7 +84,7 @@ final class VerifyCommand extends BaseCommand {
       Lake lake = Lake.open(ObjectStores.open(LakeOption.checkUri("--lake", lakeUri)));
       client = urlOption.createClient();
       report =
-          new Verifier(lake, client, engineFactory, workspace, getErr())
+          new Verifier(lake, client, engineFactory, publishedRows, workspace, getErr())
               .verifySnapshot(snapshotOptions.resolveSnapshotId(lake), viewNames);
     }
     // The success of some views must not end an alert about another.

@@ -19,12 +19,17 @@ public final class DuckDbEngine implements RecomputeEngine {
   private final RelationRecompute relations;
   private final long maxBatchRowCount;
 
-  public DuckDbEngine(Context context) throws IOException {
+  public static DuckDbEngine open(Context context) throws IOException {
+    context.database().prepareForViews(context.schema());
+    return new DuckDbEngine(context);
+  }
+
+  /** The context's database is already prepared for views. */
+  DuckDbEngine(Context context) throws IOException {
     database = context.database();
     files = new LocalFiles(context.store(), context.workspace().getDirectory());
     maxBatchRowCount =
         context.workspace().getMemoryLimitMib() * BATCH_ROWS_PER_MIB / database.getThreadCount();
-    database.prepareForViews(context.schema());
     relations = new RelationRecompute(database, context.log());
   }
 

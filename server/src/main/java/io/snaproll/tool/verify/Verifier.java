@@ -2,6 +2,7 @@ package io.snaproll.tool.verify;
 
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Lake;
+import io.snaproll.lake.PublishedRows;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.Relation;
 import io.snaproll.schema.Table;
@@ -41,18 +42,22 @@ public final class Verifier {
   private final Lake lake;
   private final NodeClient client;
   private final RecomputeEngine.Factory engineFactory;
+  private final PublishedRows.@Nullable Finder publishedRows;
   private final Workspace workspace;
   private final PrintWriter log;
 
+  /** Without {@code publishedRows}, it checks no Iceberg table. */
   public Verifier(
       Lake lake,
       NodeClient client,
       RecomputeEngine.Factory engineFactory,
+      PublishedRows.@Nullable Finder publishedRows,
       Workspace workspace,
       PrintWriter log) {
     this.lake = lake;
     this.client = client;
     this.engineFactory = engineFactory;
+    this.publishedRows = publishedRows;
     this.workspace = workspace;
     this.log = log;
   }
@@ -168,6 +173,11 @@ public final class Verifier {
     for (View view : otherViews) {
       findings.compareWholeView(view);
     }
+    for (View view : otherViews) {
+      if (view.findRowKey() != null) {
+        findings.comparePublishedRows(view.name(), snapshotId);
+      }
+    }
     return new Report(
         snapshotId,
         eventCount,
@@ -211,6 +221,27 @@ public final class Verifier {
         compareAnswers(view);
       } catch (NodeClient.ConflictException e) {
         omissions.add("%s: not compared: %s".formatted(view, e.getMessage()));
+      }
+    }
+
+    /** It replaces the table's rows in the database, so it follows all views. */
+    void comparePublishedRows(String tableName, long snapshotId) {
+      try {
+        PublishedRows rows =
+            publishedRows == null
+                ? null
+                : publishedRows.findRows(lake.store(), tableName, snapshotId);
+        if (rows == null) {
+          log.printf("%s: no Iceberg table is compared%n", tableName);
+          return;
+        }
+        Comparison result =
+            new PublishedRowsCheck(lake, workspace, database, log)
+                .compareRows(tableName, rows, MAX_LISTED_DIFFERENCE_COUNT - differences.size());
+        differenceCount += result.differenceCount();
+        differences.addAll(result.differences());
+      } catch (IOException e) {
+        omissions.add("iceberg-current/%s: not compared: %s".formatted(tableName, e.getMessage()));
       }
     }
 

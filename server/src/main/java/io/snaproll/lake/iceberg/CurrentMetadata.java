@@ -1,0 +1,74 @@
+package io.snaproll.lake.iceberg;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import io.snaproll.lake.Lake;
+import io.snaproll.schema.View;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Set;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.OverwriteFiles;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+
+/** Describes the current rows of a table as one version of its Iceberg metadata. */
+final class CurrentMetadata {
+  private final Lake lake;
+  private final String tableKey;
+  private final View rows;
+  private final Schema schema;
+  private final PartitionSpec spec;
+
+  CurrentMetadata(Lake lake, String tableKey, View rows) {
+    this.lake = lake;
+    this.tableKey = tableKey;
+    this.rows = rows;
+    schema = IcebergSchema.convertRows(rows);
+    String timeName = rows.dimensions().get(requireNonNull(rows.findRowKey()).timeIndex()).name();
+    // No column's name starts with an underscore.
+    spec = PartitionSpec.builderFor(schema).day(timeName, "_day").build();
+  }
+
+  /** Each snapshot overwrites the days in which it differs from the one before. */
+  void writeVersion(TableVersions versions, int version, CurrentTable.Content content)
+      throws IOException {
+    String identity = tableKey + "/" + rows.tables().getFirst().id();
+    try (var writer =
+        new VersionWriter(lake, versions, version, identity, schema, spec, Map.of())) {
+      Set<DayFile> previous = Set.of();
+      for (Map.Entry<Long, Set<DayFile>> snapshot : content.filesBySnapshotId().entrySet()) {
+        Set<DayFile> files = snapshot.getValue();
+        Set<DayFile> removed = Sets.difference(previous, files);
+        Set<DayFile> added = Sets.difference(files, previous);
+        writer.addSnapshot(
+            snapshot.getKey(),
+            !removed.isEmpty() || !added.isEmpty(),
+            table -> {
+              OverwriteFiles overwrite = table.newOverwrite();
+              removed.forEach(file -> overwrite.deleteFile(describeFile(file)));
+              added.forEach(file -> overwrite.addFile(describeFile(file)));
+              return overwrite;
+            });
+        previous = files;
+      }
+      writer.publishVersion(content.tags());
+    }
+  }
+
+  private DataFile describeFile(DayFile file) {
+    PartitionData partition = new PartitionData(spec.partitionType());
+    partition.set(0, file.day().epochDay());
+    return DataFiles.builder(spec)
+        .withPath(lake.store().locate(file.formatKey(tableKey)))
+        .withFormat(FileFormat.PARQUET)
+        .withPartition(partition)
+        .withRecordCount(file.rowCount())
+        .withFileSizeInBytes(file.sizeBytes())
+        .build();
+  }
+}
