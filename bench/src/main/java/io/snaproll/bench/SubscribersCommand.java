@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslContext;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -31,6 +32,8 @@ import java.net.Socket;
 import java.net.URI;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -43,6 +46,7 @@ import picocli.CommandLine.Option;
 final class SubscribersCommand implements Callable<Integer> {
   private static final int MAX_OPENING_COUNT = 32;
   private static final int THREAD_COUNT = 2;
+  private static final long MAX_RECONNECT_DELAY_MILLIS = 1_000;
 
   /** The events of a page with a {@code sampleIndex} of at least 0 are reported. */
   record Page(int sampleIndex, String token, String body) {}
@@ -54,7 +58,8 @@ final class SubscribersCommand implements Callable<Integer> {
       String event,
       String failure,
       long openCount,
-      long eventCount) {}
+      long eventCount,
+      long reconnectCount) {}
 
   @Option(names = "--url", required = true)
   private URI url = URI.create("");
@@ -65,6 +70,7 @@ final class SubscribersCommand implements Callable<Integer> {
   private final Semaphore openingPermits = new Semaphore(MAX_OPENING_COUNT);
   private final LongAdder openCount = new LongAdder();
   private final LongAdder eventCount = new LongAdder();
+  private final LongAdder reconnectCount = new LongAdder();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -77,45 +83,63 @@ final class SubscribersCommand implements Callable<Integer> {
       PrintWriter reports = new PrintWriter(socket.getOutputStream(), true, UTF_8);
       var pages = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
       for (String line = pages.readLine(); line != null; line = pages.readLine()) {
-        Receiver receiver = new Receiver(ApiClient.JSON.readValue(line, Page.class), reports);
         openingPermits.acquire();
-        bootstrap
-            .clone()
-            .handler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    channel
-                        .pipeline()
-                        .addLast(
-                            tls.newHandler(channel.alloc(), url.getHost(), url.getPort()),
-                            new HttpClientCodec(),
-                            receiver);
-                  }
-                })
-            .connect(url.getHost(), url.getPort())
-            .addListener(
-                connection -> {
-                  if (!connection.isSuccess()) {
-                    receiver.sendReport("", "cannot connect: " + connection.cause());
-                  }
-                });
+        new Receiver(bootstrap, tls, ApiClient.JSON.readValue(line, Page.class), reports, -1)
+            .connect();
       }
     }
     return 0;
   }
 
-  /** One subscription. Owned by its event loop. */
+  /**
+   * One connection of a subscription, which opens the next when it ends. Owned by its event loop.
+   */
   private final class Receiver extends SimpleChannelInboundHandler<HttpObject> {
+    private final Bootstrap bootstrap;
+    private final SslContext tls;
     private final Page page;
     private final PrintWriter reports;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private int status;
-    private long snapshotId = -1;
+    private long snapshotId;
+    private boolean hasEvent;
 
-    Receiver(Page page, PrintWriter reports) {
+    Receiver(Bootstrap bootstrap, SslContext tls, Page page, PrintWriter reports, long snapshotId) {
+      this.bootstrap = bootstrap;
+      this.tls = tls;
       this.page = page;
       this.reports = reports;
+      this.snapshotId = snapshotId;
+    }
+
+    void connect() {
+      Channel channel =
+          bootstrap
+              .clone()
+              .handler(
+                  new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel opened) {
+                      opened
+                          .pipeline()
+                          .addLast(
+                              tls.newHandler(opened.alloc(), url.getHost(), url.getPort()),
+                              new HttpClientCodec(),
+                              Receiver.this);
+                    }
+                  })
+              .connect(url.getHost(), url.getPort())
+              .channel();
+      channel.closeFuture().addListener(_ -> scheduleReconnect());
+    }
+
+    private void scheduleReconnect() {
+      input.release();
+      reconnectCount.increment();
+      Receiver next = new Receiver(bootstrap, tls, page, reports, snapshotId);
+      long delayMillis = ThreadLocalRandom.current().nextLong(MAX_RECONNECT_DELAY_MILLIS);
+      var _ =
+          bootstrap.config().group().schedule(next::connect, delayMillis, TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -130,6 +154,7 @@ final class SubscribersCommand implements Callable<Integer> {
           .headers()
           .set("Host", url.getAuthority())
           .set("Accept", "text/event-stream")
+          .set("Last-Event-ID", Math.max(0, snapshotId))
           .set("Authorization", "Bearer " + page.token())
           .setInt("Content-Length", request.content().readableBytes());
       var _ = context.writeAndFlush(request);
@@ -139,13 +164,16 @@ final class SubscribersCommand implements Callable<Integer> {
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
       if (message instanceof HttpResponse response) {
         status = response.status().code();
-      } else if (message instanceof HttpContent chunk && status != 200) {
-        sendReport("", "status " + status + ": " + chunk.content().toString(UTF_8));
-      } else if (message instanceof HttpContent chunk) {
+      } else if (message instanceof HttpContent chunk && status == 200) {
         input =
             ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(
                 context.alloc(), input, chunk.content().retain());
         readEvents();
+      } else if (message instanceof HttpContent chunk && status != 429 && status < 500) {
+        sendReport("", "status " + status + ": " + chunk.content().toString(UTF_8));
+      }
+      if (message instanceof LastHttpContent) {
+        var _ = context.close();
       }
     }
 
@@ -153,7 +181,7 @@ final class SubscribersCommand implements Callable<Integer> {
       String text = input.toString(UTF_8);
       int start = 0;
       for (int end = text.indexOf("\n\n"); end >= 0; end = text.indexOf("\n\n", start)) {
-        if (text.charAt(start) != ':') {
+        if (text.startsWith("id: ", start)) {
           handleEvent(text.substring(start, end));
         }
         start = end + 2;
@@ -166,13 +194,13 @@ final class SubscribersCommand implements Callable<Integer> {
     }
 
     private void handleEvent(String event) {
-      long eventId =
-          event.startsWith("id: ") ? Long.parseLong(event, 4, event.indexOf('\n'), 10) : -1;
-      if (eventId <= snapshotId) {
+      long eventId = Long.parseLong(event, "id: ".length(), event.indexOf('\n'), 10);
+      if (eventId < snapshotId + (hasEvent ? 1 : 0)) {
         sendReport("", "after snapshot " + snapshotId + " it got: " + event);
         return;
       }
       boolean isFirst = snapshotId < 0;
+      hasEvent = true;
       snapshotId = eventId;
       eventCount.increment();
       if (isFirst) {
@@ -185,13 +213,11 @@ final class SubscribersCommand implements Callable<Integer> {
     }
 
     @Override
-    public void channelInactive(ChannelHandlerContext context) {
-      sendReport("", "its connection was closed");
-    }
-
-    @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      sendReport("", cause.toString());
+      if (!(cause instanceof IOException || cause.getCause() instanceof IOException)) {
+        sendReport("", cause.toString());
+      }
+      var _ = context.close();
     }
 
     void sendReport(String event, String failure) {
@@ -203,7 +229,8 @@ final class SubscribersCommand implements Callable<Integer> {
                   event,
                   failure,
                   openCount.sum(),
-                  eventCount.sum())));
+                  eventCount.sum(),
+                  reconnectCount.sum())));
     }
   }
 }

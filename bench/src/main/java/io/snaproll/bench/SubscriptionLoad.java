@@ -56,6 +56,7 @@ final class SubscriptionLoad {
   private static final class Counts {
     final AtomicLong openCount = new AtomicLong();
     final AtomicLong eventCount = new AtomicLong();
+    final AtomicLong reconnectCount = new AtomicLong();
   }
 
   private final Workload workload;
@@ -108,9 +109,11 @@ final class SubscriptionLoad {
       step.runStep("with subscriptions");
       long endMillis = System.currentTimeMillis();
       out.printf(
-          "  push    %,d events/s, HAProxy %.1f cores; %,d sampled events went to the checker%n",
+          "  push    %,d events/s, HAProxy %.1f cores; in all, %,d reconnects and %,d sampled"
+              + " events%n",
           (sumEventCounts() - initialEventCount) * 1_000 / (endMillis - startMillis),
           (sumBalancerCpuNanos() - initialCpuNanos) / 1e6 / (endMillis - startMillis),
+          processCounts.stream().mapToLong(counts -> counts.reconnectCount.get()).sum(),
           sampleEventCount.get());
       workload.monitor.sleep(DELIVERY_TIMEOUT);
       workload.checker.catchUp();
@@ -223,6 +226,7 @@ final class SubscriptionLoad {
         var report = ApiClient.JSON.readValue(line, SubscribersCommand.Report.class);
         counts.openCount.accumulateAndGet(report.openCount(), Math::max);
         counts.eventCount.accumulateAndGet(report.eventCount(), Math::max);
+        counts.reconnectCount.accumulateAndGet(report.reconnectCount(), Math::max);
         if (!report.failure().isEmpty()) {
           reportFailure(report.failure());
         } else if (report.sampleIndex() >= 0) {
