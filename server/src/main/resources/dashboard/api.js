@@ -1,12 +1,8 @@
-/** The HTTP API. Every integer in an answer becomes a BigInt, parsed from the JSON text. */
+/** The operations of the HTTP API, within the tab's session. */
 
-import { getClaims, getMinSnapshotId, getToken, raiseMinSnapshotId } from "./session.js";
-
-export const REVENUE_VIEW = "seller_daily_revenue";
-export const REFUND_VIEW = "seller_daily_refunds";
-
-const TIMEOUT_MILLIS = 8_000;
-const IDLE_TIMEOUT_MILLIS = 30_000;
+import { getMinSnapshotId, raiseMinSnapshotId, resetSession } from "./session.js";
+import { readLivePage } from "./subscription.js";
+import { fetchBody, fetchJson, RefusalError } from "./transport.js";
 
 /** More than a lake commits between two polls, and less than the ids that a restore skips. */
 const MAX_UNCHECKED_SNAPSHOT_GAP = 1_000n;
@@ -23,6 +19,12 @@ const MAX_UNCHECKED_SNAPSHOT_GAP = 1_000n;
  * @property {bigint} gross_cents
  * @property {bigint} refund_cents
  * @property {bigint} net_cents
+ * @property {bigint} product_id
+ * @property {string | null} region
+ * @property {string | null} category
+ * @property {bigint} unit_count
+ * @property {bigint} sales_cents
+ * @property {bigint} buyer_count
  */
 
 /**
@@ -31,10 +33,12 @@ const MAX_UNCHECKED_SNAPSHOT_GAP = 1_000n;
  * @property {string} committedAt
  * @property {number} stalenessMillis
  * @property {string | null} tag
+ * @property {import("./freshness.js").ClockReading | null} pushTime null if it was polled
  */
 
 /**
  * @typedef {object} Status
+ * @property {string} lake_id
  * @property {string} node_id
  * @property {string | null} leader_id
  * @property {boolean} lake_available
@@ -51,37 +55,18 @@ const MAX_UNCHECKED_SNAPSHOT_GAP = 1_000n;
 /** @typedef {{ name: string, snapshot_id: bigint, committed_at: string }} Tag */
 /** @typedef {Record<string, string | null>} QueryParameters */
 
-/** A request that got an error response. */
-export class RefusalError extends Error {
-  /**
-   * @param {number} status
-   * @param {string} detail
-   */
-  constructor(status, detail) {
-    // Only a page that names an unknown view gets 404 with the index of a query.
-    super(
-      status === 404 && detail.startsWith("queries[")
-        ? describeMissingViews()
-        : `The request was refused with status ${status}: ${detail}`,
-    );
-    this.status = status;
-    // Without the lake, a node cannot confirm that the view is missing.
-    this.lacksView =
-      status === 404 || (status === 503 && detail.includes("does not know the view"));
+/** An answer of another lake than the one that served the document. */
+export class LakeChangeError extends Error {
+  constructor() {
+    super("This address now serves another lake.");
   }
 }
 
-function describeMissingViews() {
-  return getClaims().role === "seller"
-    ? "The revenue figures are not granted to sellers. Ask the marketplace's operator for access."
-    : `This lake lacks the marketplace views ${REVENUE_VIEW} and ${REFUND_VIEW}, so there are no figures to show.`;
-}
+/** The session's snapshot was committed before this time. */
+let sessionTimeMillis = performance.now();
 
-/** An answer of another lake than the one that served the document. */
-export class LakeChangeError extends Error {}
-
-/** A request that got no complete response. */
-export class UnreachableError extends Error {}
+/** @type {string | null} */
+let confirmedLakeId = null;
 
 /**
  * @param {string} view
@@ -89,28 +74,29 @@ export class UnreachableError extends Error {}
  */
 export function formatQuery(view, parameters) {
   const pairs = Object.entries(parameters).flatMap(([name, value]) =>
-    value === null ? [] : `${name}=${encodeURIComponent(value)}`,
+    value === null ? [] : `${encodeURIComponent(name)}=${encodeURIComponent(value)}`,
   );
-  return `${view}?${pairs.join("&")}`;
+  return `${encodeURIComponent(view)}?${pairs.join("&")}`;
 }
 
 /**
  * Answers all `queries` at one snapshot: that of `tag`, or else one that is not older than any
- * that this tab has seen.
+ * that this tab has seen. With `subscribes`, a repeated call waits for the next push.
  * @param {string[]} queries
  * @param {string | null} tag
  * @param {AbortSignal} signal
- * @returns {Promise<{ snapshot: Snapshot, results: Row[][] }>}
+ * @param {boolean} subscribes false for a page that is read once, or polled with other data
+ * @returns {Promise<{ snapshot: Snapshot, results: Row[][], columnNames: string[][] }>}
  */
-export async function fetchPage(queries, tag, signal) {
-  // HAProxy does not repeat a page that has the field "tag", even if it is null.
-  const body = JSON.stringify({
-    queries,
-    tag: tag ?? undefined,
-    min_snapshot: Number(getMinSnapshotId()),
+export async function fetchPage(queries, tag, signal, subscribes = tag === null) {
+  const { answer: page, pushTime } = await (
+    subscribes ? readLivePage(queries, signal) : readPageOnce(queries, tag, signal)
+  ).catch(async (error) => {
+    if (error instanceof RefusalError && error.lacksSessionSnapshot) {
+      await resetSessionIfRewound(queries, signal);
+    }
+    throw error;
   });
-  /** @type {{ snapshot_id: bigint, committed_at: string, staleness_ms: bigint, results: { columns: string[], rows: unknown[][] }[] }} */
-  const page = await fetchJson("v1/queries", signal, body);
   if (tag === null && page.snapshot_id < getMinSnapshotId()) {
     throw new Error("An answer at an older snapshot was discarded.");
   }
@@ -120,16 +106,19 @@ export async function fetchPage(queries, tag, signal) {
     page.snapshot_id - getMinSnapshotId() > MAX_UNCHECKED_SNAPSHOT_GAP &&
     (await detectLakeChange(signal))
   ) {
-    throw new LakeChangeError("This address now serves another lake.");
+    throw new LakeChangeError();
   }
   raiseMinSnapshotId(page.snapshot_id);
+  sessionTimeMillis = performance.now();
   return {
     snapshot: {
       id: page.snapshot_id,
       committedAt: page.committed_at,
       stalenessMillis: Number(page.staleness_ms),
       tag,
+      pushTime,
     },
+    columnNames: page.results.map(({ columns }) => columns),
     results: page.results.map(({ columns, rows }) =>
       rows.map(
         (row) => /** @type {Row} */ (Object.fromEntries(columns.map((name, i) => [name, row[i]]))),
@@ -139,11 +128,64 @@ export async function fetchPage(queries, tag, signal) {
 }
 
 /**
+ * Like `fetchPage` at the newest snapshot, with the rows under the names of their queries.
+ * @param {Record<string, string>} queriesByName
+ * @param {AbortSignal} signal
+ */
+export async function fetchNamedPage(queriesByName, signal) {
+  const { snapshot, results } = await fetchPage(Object.values(queriesByName), null, signal);
+  const names = Object.keys(queriesByName);
+  return { snapshot, rows: Object.fromEntries(names.map((name, index) => [name, results[index]])) };
+}
+
+/**
+ * @param {string[]} queries
+ * @param {string | null} tag
+ * @param {AbortSignal} signal
+ * @returns {Promise<import("./subscription.js").Update>}
+ */
+async function readPageOnce(queries, tag, signal) {
+  // HAProxy does not repeat a page that has the field "tag", even if it is null.
+  const body = JSON.stringify({
+    queries,
+    tag: tag ?? undefined,
+    min_snapshot: Number(getMinSnapshotId()),
+  });
+  return { answer: await fetchJson("v1/queries", signal, body), pushTime: null };
+}
+
+/**
+ * A lake that was recovered from a copy has its old id, and lacks the session's snapshot for good.
+ * A node that only lags cannot report an earlier snapshot as the newest after the session's existed.
+ * @param {string[]} queries
+ * @param {AbortSignal} signal
+ */
+async function resetSessionIfRewound(queries, signal) {
+  const elapsedMillis = performance.now() - sessionTimeMillis;
+  const answer = await fetchJson("v1/queries", signal, JSON.stringify({ queries })).catch(
+    () => null,
+  );
+  if (
+    answer !== null &&
+    answer.snapshot_id < getMinSnapshotId() &&
+    answer.staleness_ms < elapsedMillis &&
+    !(await detectLakeChange(signal))
+  ) {
+    resetSession();
+  }
+}
+
+/**
  * @param {AbortSignal} signal
  * @returns {Promise<Status>}
  */
-export function fetchStatus(signal) {
-  return fetchJson("v1/status", signal);
+export async function fetchStatus(signal) {
+  const status = await fetchJson("v1/status", signal);
+  if (status.lake_id !== confirmedLakeId && (await detectLakeChange(signal))) {
+    throw new LakeChangeError();
+  }
+  confirmedLakeId = status.lake_id;
+  return status;
 }
 
 /**
@@ -173,80 +215,4 @@ export async function detectLakeChange(signal) {
   const page = await (await fetchBody("./", "text/html", signal)).text();
   const lakeKey = /data-lake-key="(\w+)"/.exec(page)?.[1];
   return lakeKey !== undefined && lakeKey !== document.body.dataset.lakeKey;
-}
-
-/**
- * @param {string} path
- * @param {AbortSignal} signal
- * @param {string} [body]
- */
-async function fetchJson(path, signal, body) {
-  const timedSignal = AbortSignal.any([signal, AbortSignal.timeout(TIMEOUT_MILLIS)]);
-  const content = await fetchBody(path, "application/json", timedSignal, body);
-  return JSON.parse(await content.text(), reviveInteger);
-}
-
-/**
- * @param {string} path relative, so that a proxy may add a prefix
- * @param {string} mediaType the expected one; a proxy may answer with a page of its own
- * @param {AbortSignal} signal
- * @param {string} [body] makes it a POST request
- */
-async function fetchBody(path, mediaType, signal, body) {
-  const token = getToken();
-  const headers = new Headers(body === undefined ? {} : { "Content-Type": "application/json" });
-  if (token !== null) {
-    headers.set("Authorization", `Bearer ${token}`);
-  }
-  const method = body === undefined ? "GET" : "POST";
-  let response, content;
-  const idle = new AbortController();
-  let timerId = setTimeout(() => idle.abort(), IDLE_TIMEOUT_MILLIS);
-  const progress = new TransformStream({
-    transform(chunk, output) {
-      clearTimeout(timerId);
-      timerId = setTimeout(() => idle.abort(), IDLE_TIMEOUT_MILLIS);
-      output.enqueue(chunk);
-    },
-  });
-  try {
-    const anySignal = AbortSignal.any([signal, idle.signal]);
-    response = await fetch(path, { method, headers, body, signal: anySignal, cache: "no-store" });
-    content = await new Response(response.body?.pipeThrough(progress), response).blob();
-  } catch (cause) {
-    throw new UnreachableError("The node is unreachable.", { cause });
-  } finally {
-    clearTimeout(timerId);
-  }
-  if (!response.ok) {
-    const isProblem = content.type === "application/problem+json";
-    const detail = isProblem ? JSON.parse(await content.text()).detail : response.statusText;
-    throw new RefusalError(response.status, detail);
-  }
-  if (!content.type.startsWith(mediaType)) {
-    throw new Error(
-      `The response has the type '${content.type}', not ${mediaType}. A proxy may have sent it.`,
-    );
-  }
-  return content;
-}
-
-/**
- * @param {string} _key
- * @param {unknown} value
- * @param {{ source: string }} [context] absent in browsers from before 2025
- */
-function reviveInteger(_key, value, context) {
-  if (typeof value !== "number") {
-    return value;
-  }
-  const source = context?.source ?? String(value);
-  if (source.includes(".")) {
-    // A view may have further DECIMAL measures, so only the use of such a value throws.
-    return { [Symbol.toPrimitive]: () => BigInt(source) };
-  }
-  if (!context && !Number.isSafeInteger(value)) {
-    throw new Error("This browser would round an integer above 2^53. Use a newer one.");
-  }
-  return BigInt(source);
 }

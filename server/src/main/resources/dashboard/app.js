@@ -1,13 +1,17 @@
 /**
- * Polls the current route. At most one load is outstanding: a navigation aborts it, and a screen is
+ * Loads the current route, again after each push or poll. At most one load is outstanding: a navigation aborts it, and a screen is
  * rendered from one load in one task, so the tiles never mix snapshots or routes. The previous route's
  * tiles are hidden meanwhile, and a document never outlives its token.
  */
 
-import { detectLakeChange, LakeChangeError, RefusalError } from "./api.js";
+import { detectLakeChange, LakeChangeError } from "./api.js";
+import { MissingViewError } from "./catalog.js";
 import { getElement, getElementOfType, setText } from "./dom.js";
 import { listenToDownloads } from "./download.js";
+import { listenToExploreControls } from "./explore-controls.js";
+import { exploreView } from "./explore-view.js";
 import { financeView } from "./finance-view.js";
+import { formatCount } from "./format.js";
 import { readClocks, renderFreshness } from "./freshness.js";
 import { healthView } from "./health-view.js";
 import { listenToPickers, renderPickers } from "./pickers.js";
@@ -15,12 +19,14 @@ import { revenueView } from "./revenue-view.js";
 import { formatRoute, readRoute } from "./route.js";
 import {
   getClaims,
+  getLostSnapshotId,
   getToken,
   removeToken,
   storeToken,
   takeCallerChange,
   takeSignOutReason,
 } from "./session.js";
+import { RefusalError } from "./transport.js";
 
 /** @import { Route, ViewName } from "./route.js" */
 
@@ -44,7 +50,7 @@ import {
 /**
  * @typedef {object} View
  * @property {string} sectionId
- * @property {number} refreshMillis the delay between one load and the next
+ * @property {number} refreshMillis the delay between two loads, unless the first was pushed
  * @property {(route: Route) => string} formatTitle
  * @property {(route: Route, signal: AbortSignal) => Promise<Screen | { redirect: Route }>} loadScreen
  *   redirects to the route with the defaults that the data suggests
@@ -54,6 +60,7 @@ import {
 const VIEWS = {
   seller: revenueView,
   marketplace: revenueView,
+  explore: exploreView,
   finance: financeView,
   health: healthView,
 };
@@ -117,6 +124,9 @@ function renderLoadingRoute(route) {
   document.title = `${view.formatTitle(route)} · snaproll`;
   getElement("sign-out").hidden = getToken() === null;
   renderPickers(route);
+  if (route.view !== "explore") {
+    getElement("explore-controls").hidden = true;
+  }
   for (const section of document.querySelectorAll("section")) {
     section.hidden = section.id !== view.sectionId;
   }
@@ -124,7 +134,6 @@ function renderLoadingRoute(route) {
 
 /** @param {Selection} polled */
 async function pollSelection({ controller: { signal }, firstLoad }) {
-  const { refreshMillis } = VIEWS[readRoute().view];
   while (!signal.aborted) {
     try {
       await refreshScreen(signal);
@@ -142,7 +151,9 @@ async function pollSelection({ controller: { signal }, firstLoad }) {
       clearDocument();
       location.reload();
     }
-    await new Promise((resolve) => setTimeout(resolve, refreshMillis));
+    if (failure || !freshness?.snapshot?.pushTime) {
+      await new Promise((resolve) => setTimeout(resolve, VIEWS[readRoute().view].refreshMillis));
+    }
     // A hidden tab gets no animation frame, so it sends no requests.
     await new Promise(requestAnimationFrame);
   }
@@ -151,7 +162,7 @@ async function pollSelection({ controller: { signal }, firstLoad }) {
 /** @param {AbortSignal} signal */
 async function refreshScreen(signal) {
   const route = readRoute();
-  const requestTime = readClocks();
+  const startTime = readClocks();
   const screen = await VIEWS[route.view].loadScreen(route, signal);
   signal.throwIfAborted();
   if ("redirect" in screen) {
@@ -160,14 +171,26 @@ async function refreshScreen(signal) {
     await refreshScreen(signal);
     return;
   }
+  const requestTime = screen.snapshot?.pushTime ?? startTime;
   setState("ready");
   screen.render();
   selection.screen = screen;
   renderedViewName = route.view;
   freshness = { snapshot: screen.snapshot, warning: screen.warning ?? null, requestTime };
   setFailure(null);
+  renderRewindNotice();
   performance.clearMeasures("refresh");
   performance.measure("refresh", { start: requestTime.monotonicMillis });
+}
+
+function renderRewindNotice() {
+  const lostId = getLostSnapshotId();
+  if (lostId !== null) {
+    setText(
+      "rewind-notice",
+      `The lake was recovered from an earlier copy. The figures that this tab showed at snapshot ${formatCount(lostId)} may have had later events.`,
+    );
+  }
 }
 
 /** @param {Error} error */
@@ -179,6 +202,7 @@ function handleFailure(error) {
   // The tiles belong to another route or name no snapshot, or their view was revoked or dropped.
   if (
     !freshness?.snapshot ||
+    error instanceof MissingViewError ||
     (error instanceof RefusalError && [403, 404].includes(error.status))
   ) {
     renderedViewName = null;
@@ -252,5 +276,6 @@ addEventListener("pageshow", (event) => {
   }
 });
 listenToPickers(navigateTo, () => selection.screen?.snapshot ?? null, listeners.signal);
+listenToExploreControls(navigateTo, listeners.signal);
 listenToDownloads(() => selection);
 openRoute();

@@ -3,8 +3,12 @@
  * page only as text, never as markup.
  */
 
+/** A longer total takes the whole width of a phone. */
+const LONG_TOTAL_LENGTH = 16;
+const LONG_CELL_LENGTH = 32;
+
 /** @typedef {"good" | "warning" | "bad" | "muted" | ""} Tone */
-/** @typedef {string | { text: string, href?: string, tone?: Tone }} Cell */
+/** @typedef {string | { text: string, href?: string, tone?: Tone, wraps?: boolean }} Cell */
 
 /**
  * @template {HTMLElement} T
@@ -41,6 +45,23 @@ export function setText(id, text, tone = "") {
 export function setTotal(id, text) {
   setText(id, text);
   getElement(id).style.setProperty("--length", String(text.length));
+  getElement(id).toggleAttribute("data-long", text.length > LONG_TOTAL_LENGTH);
+}
+
+/**
+ * @param {string} id
+ * @param {string[]} columnNames
+ */
+export function renderTableHead(id, columnNames) {
+  const row = getElementOfType(id, HTMLTableElement).rows[0];
+  while (row.cells.length !== columnNames.length) {
+    if (row.cells.length < columnNames.length) {
+      row.append(document.createElement("th"));
+    } else {
+      row.deleteCell(-1);
+    }
+  }
+  columnNames.forEach((name, index) => updateText(row.cells[index], name, ""));
 }
 
 /**
@@ -70,7 +91,8 @@ export function renderTable(id, rows, emptyText) {
  * @param {Cell} cell
  */
 function renderCell(element, cell) {
-  const { text, href, tone = "" } = typeof cell === "string" ? { text: cell } : cell;
+  const { text, href, tone = "", wraps = false } = typeof cell === "string" ? { text: cell } : cell;
+  element.toggleAttribute("data-wraps", wraps && text.length > LONG_CELL_LENGTH);
   let link = element.querySelector("a");
   if (href === undefined) {
     link?.remove();

@@ -10,13 +10,18 @@ import { getElement, setText } from "./dom.js";
 const MAX_SCOPE_LENGTH = 32;
 
 /**
+ * @typedef {object} Scope
+ * @property {string | null} seller null for all, as are `currency` and `range`
+ * @property {string | null} currency
+ * @property {import("./route.js").DayRange | null} range
+ */
+
+/**
  * @typedef {object} CsvExport
  * @property {string} view
  * @property {import("./api.js").QueryParameters} parameters
  * @property {import("./api.js").Snapshot} snapshot
- * @property {string | null} seller null for all, as are `currency` and `range`
- * @property {string | null} currency
- * @property {import("./route.js").DayRange | null} range
+ * @property {Scope | null} scope null unless the view is the marketplace's
  */
 
 /** @import { Selection } from "./app.js" */
@@ -96,15 +101,22 @@ async function saveExport(button, selection, cancellation) {
 }
 
 /** @param {CsvExport} csvExport */
-function formatFileName({ view, seller, currency, range, snapshot }) {
+function formatFileName({ view, scope, snapshot }) {
   const parts = [
     view,
-    seller === null ? "all-sellers" : `seller-${truncateScope(seller)}`,
-    currency === null ? "all-currencies" : truncateScope(currency),
-    range === null ? "all-time" : `${range.from}-to-${range.to}`,
+    ...(scope ? listScopeParts(scope) : []),
     snapshot.tag === null ? `snapshot-${snapshot.id}` : `tag-${snapshot.tag}`,
   ];
   return `${parts.join("-").replace(/[^\p{L}\p{N}.,-]/gu, "_")}.csv`;
+}
+
+/** @param {Scope} scope */
+function listScopeParts({ seller, currency, range }) {
+  return [
+    seller === null ? "all-sellers" : `seller-${truncateScope(seller)}`,
+    currency === null ? "all-currencies" : truncateScope(currency),
+    range === null ? "all-time" : `${range.from}-to-${range.to}`,
+  ];
 }
 
 /**

@@ -1,18 +1,18 @@
 /** Totals at the newest snapshot or at a tag, the tags, and the last result of `verify`. */
 
+import { fetchPage, fetchStatus, fetchTags, formatQuery } from "./api.js";
 import {
-  fetchPage,
-  fetchStatus,
-  fetchTags,
-  formatQuery,
+  describeMissingRevenue,
+  loadWithCatalog,
+  MissingViewError,
   REFUND_VIEW,
-  RefusalError,
   REVENUE_VIEW,
-} from "./api.js";
+} from "./catalog.js";
 import { getElement, renderTable, setText } from "./dom.js";
 import { createMoneyFormatter, formatCount, formatDayRange, formatTime } from "./format.js";
 import { renderOptions } from "./pickers.js";
 import { formatRoute, getDayRange } from "./route.js";
+import { RefusalError } from "./transport.js";
 
 /** @import { QueryParameters, Row, Status, Tag } from "./api.js" */
 
@@ -33,15 +33,19 @@ export const financeView = {
     const range = route.range === "all" ? null : getDayRange(route, tag?.committed_at);
     /** @type {QueryParameters} */
     const filter = range ? { "day.gte": range.from, "day.lte": range.to } : {};
-    const queries = [REVENUE_VIEW, REFUND_VIEW].map((view) =>
-      formatQuery(view, { ...filter, group_by: "currency" }),
-    );
-    const page = await fetchPage(queries, route.tag, signal).catch(recoverFromInvalidQuery);
-    const hasFigures = !(page instanceof RefusalError);
+    const page = await loadWithCatalog(signal, (catalog) => {
+      if (!catalog.hasMarketplaceView(REVENUE_VIEW)) {
+        throw new MissingViewError(describeMissingRevenue());
+      }
+      const views = [REVENUE_VIEW, ...(catalog.canRead(REFUND_VIEW) ? [REFUND_VIEW] : [])];
+      const queries = views.map((view) => formatQuery(view, { ...filter, group_by: "currency" }));
+      return fetchPage(queries, route.tag, signal, false);
+    }).catch(recoverFromInvalidQuery);
+    const hasFigures = !(page instanceof Error);
     if (hasFigures && route.tag !== null && page.snapshot.id !== tag?.snapshot_id) {
-      throw new Error(`tag=${route.tag} was created while it was loading.`);
+      throw new Error(`The tag “${route.tag}” was created while it was loading.`);
     }
-    const scope = { parameters: filter, seller: null, currency: null, range };
+    const scope = { parameters: filter, scope: { seller: null, currency: null, range } };
     return {
       snapshot: hasFigures ? page.snapshot : null,
       warning: hasFigures ? null : "No data",
@@ -60,10 +64,11 @@ export const financeView = {
             "finance-note",
             `${days}. Refunds paid are by the day of payment in New York, the rest by the day of the order in UTC.`,
           );
-          renderTotals(page.results[0], page.results[1]);
+          getElement("download-refunds").hidden = page.results.length < 2;
+          renderTotals(page.results[0], page.results.at(1));
         }
         renderTags(tags, route);
-        renderVerification(status.last_verification);
+        renderVerification(status.last_verification, tag);
       },
     };
   },
@@ -74,7 +79,10 @@ export const financeView = {
  * @param {unknown} error
  */
 function recoverFromInvalidQuery(error) {
-  if (error instanceof RefusalError && [400, 404].includes(error.status)) {
+  if (
+    error instanceof MissingViewError ||
+    (error instanceof RefusalError && [400, 404].includes(error.status))
+  ) {
     return error;
   }
   throw error;
@@ -82,25 +90,21 @@ function recoverFromInvalidQuery(error) {
 
 /**
  * @param {Row[]} revenueRows
- * @param {Row[]} refundRows
+ * @param {Row[] | undefined} refundRows undefined if their view is not readable
  */
 function renderTotals(revenueRows, refundRows) {
   const revenueByCurrency = new Map(revenueRows.map((row) => [row.currency, row]));
-  const paidByCurrency = new Map(refundRows.map((row) => [row.currency, row.refund_cents]));
+  const paidByCurrency = new Map(refundRows?.map((row) => [row.currency, row.refund_cents]));
   const currencies = [...new Set([...revenueByCurrency.keys(), ...paidByCurrency.keys()])].sort();
   const cells = currencies.map((currency) => {
     const formatMoney = createMoneyFormatter(currency);
     const row = revenueByCurrency.get(currency);
-    const amounts = [
-      row?.gross_cents,
-      row?.refund_cents,
-      row?.net_cents,
-      paidByCurrency.get(currency),
-    ];
+    const amounts = [row?.gross_cents, row?.refund_cents, row?.net_cents];
     return [
       currency,
       formatCount(row?.order_count ?? 0n),
       ...amounts.map((amount) => formatMoney(amount ?? 0n)),
+      refundRows ? formatMoney(paidByCurrency.get(currency) ?? 0n) : "–",
     ];
   });
   renderTable("finance-table", cells, "No orders or refunds in this range");
@@ -130,21 +134,31 @@ function renderTags(tags, route) {
   renderTable("tag-table", cells, "No tags yet");
 }
 
-/** @param {Status["last_verification"]} verification */
-function renderVerification(verification) {
+/**
+ * @param {Status["last_verification"]} verification
+ * @param {Tag | undefined} tag the one whose figures are shown
+ */
+function renderVerification(verification, tag) {
   if (verification === null) {
     setText("verification", "Not verified yet", "muted");
     setText("verification-detail", "Run “snaproll verify” to see its result here.");
     return;
   }
   const { outcome, difference_count, snapshot_id, reported_at } = verification;
-  if (outcome === "equal") {
-    setText("verification", "Every group is equal", "good");
+  const result =
+    outcome === "equal"
+      ? "Every group is equal"
+      : `Groups that differ: ${formatCount(difference_count)}`;
+  const source = `${formatCount(snapshot_id)}, reported ${formatTime(reported_at)}`;
+  if (tag && tag.snapshot_id !== snapshot_id) {
+    setText("verification", "This tag is not the one that was verified", "muted");
+    setText(
+      "verification-detail",
+      `${result} at snapshot ${source}`,
+      outcome === "equal" ? "" : "bad",
+    );
   } else {
-    setText("verification", `Groups that differ: ${formatCount(difference_count)}`, "bad");
+    setText("verification", result, outcome === "equal" ? "good" : "bad");
+    setText("verification-detail", `Snapshot ${source}`);
   }
-  setText(
-    "verification-detail",
-    `Snapshot ${formatCount(snapshot_id)}, reported ${formatTime(reported_at)}`,
-  );
 }

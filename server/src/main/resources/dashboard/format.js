@@ -10,6 +10,9 @@ const DIGITS_BY_CURRENCY = new Map(
     .map((entry) => [entry.slice(0, 3), Number(entry.slice(3))]),
 );
 
+/** @type {Map<number, Intl.NumberFormat>} */
+const decimalFormatsByScale = new Map();
+
 const COUNT_FORMAT = new Intl.NumberFormat();
 const PERCENT_FORMAT = new Intl.NumberFormat(undefined, {
   style: "percent",
@@ -51,6 +54,20 @@ export function createMoneyFormatter(currency, options) {
 /** @param {bigint | number} count */
 export function formatCount(count) {
   return COUNT_FORMAT.format(count);
+}
+
+/** @param {string} text an exact number, whose fraction keeps all its digits */
+export function formatDecimal(text) {
+  const digitCount = text.split(".")[1]?.length ?? 0;
+  let format = decimalFormatsByScale.get(digitCount);
+  if (!format) {
+    format = new Intl.NumberFormat(undefined, {
+      minimumFractionDigits: digitCount,
+      maximumFractionDigits: digitCount,
+    });
+    decimalFormatsByScale.set(digitCount, format);
+  }
+  return format.format(/** @type {`${number}`} */ (text));
 }
 
 /**

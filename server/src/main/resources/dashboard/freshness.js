@@ -1,8 +1,8 @@
 /** The line that names the snapshot on the screen and bounds its age. */
 
-import { UnreachableError } from "./api.js";
 import { setText } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
+import { UnreachableError } from "./transport.js";
 
 const STALE_AGE_MILLIS = 10_000;
 
@@ -12,7 +12,7 @@ const STALE_AGE_MILLIS = 10_000;
  * @typedef {object} Freshness
  * @property {import("./api.js").Snapshot | null} snapshot null for a screen without figures
  * @property {string | null} warning
- * @property {ClockReading} requestTime when the request for the screen was sent
+ * @property {ClockReading} requestTime when the request for the screen was sent, or its push arrived
  */
 
 /** @returns {ClockReading} */

@@ -13,6 +13,12 @@ const SOURCE_STATES = {
   stopped: { text: "Stopped", tone: "bad" },
 };
 
+/** After a pause of its own, a node has no evidence of the lake until its next request succeeds. */
+const MIN_LAKE_OUTAGE_MILLIS = 3_000;
+
+/** @type {number | null} */
+let outageStartMillis = null;
+
 /** @type {import("./app.js").View} */
 export const healthView = {
   sectionId: "health-section",
@@ -22,6 +28,7 @@ export const healthView = {
 
   async loadScreen(_route, signal) {
     const status = await fetchStatus(signal);
+    outageStartMillis = status.lake_available ? null : (outageStartMillis ?? performance.now());
     const warning = isRestoring(status, status.node_id) ? "Restoring" : null;
     return { snapshot: null, warning, render: () => renderStatus(status) };
   },
@@ -59,6 +66,11 @@ function renderStatus(status) {
       `${status.node_id} is starting, and does not know the cluster's state yet`,
       "warning",
     );
+  } else if (
+    outageStartMillis !== null &&
+    performance.now() - outageStartMillis < MIN_LAKE_OUTAGE_MILLIS
+  ) {
+    setText("health", `${status.node_id} is checking its connection to the lake`, "warning");
   } else if (!status.lake_available) {
     setText("health", "The lake is unreachable or refuses writes: nothing can commit", "bad");
   } else if (status.leader_id === null) {

@@ -7,7 +7,7 @@ import { getClaims } from "./session.js";
 /** @import { Route, ViewName } from "./route.js" */
 
 /** @type {ViewName[]} */
-const VIEW_NAMES = ["seller", "marketplace", "finance", "health"];
+const VIEW_NAMES = ["seller", "marketplace", "explore", "finance", "health"];
 const INPUT_NAMES = /** @type {const} */ (["seller", "from", "to"]);
 
 /**
@@ -81,11 +81,12 @@ export function renderPickers(route) {
     link.href = formatRoute({ ...route, view, seller: null, tag: null });
     link.ariaCurrent = view === route.view ? "page" : null;
   }
-  const isCustom = route.range === "custom" && route.view !== "health";
+  const hasRange = route.view !== "health" && route.view !== "explore";
+  const isCustom = route.range === "custom" && hasRange;
   const visibilityByName = {
     seller: route.view === "seller" && getClaims().role !== "seller",
     tag: route.view === "finance",
-    range: route.view !== "health",
+    range: hasRange,
     from: isCustom,
     to: isCustom,
     currency: route.currency !== null && ["seller", "marketplace"].includes(route.view),

@@ -1,6 +1,14 @@
 /** The seller view, and the marketplace view: the same tiles over all sellers, with a ranking. */
 
-import { fetchPage, formatQuery, REFUND_VIEW, RefusalError, REVENUE_VIEW } from "./api.js";
+import { fetchNamedPage, formatQuery } from "./api.js";
+import {
+  describeMissingRevenue,
+  loadWithCatalog,
+  MissingViewError,
+  REFUND_VIEW,
+  REVENUE_VIEW,
+} from "./catalog.js";
+import { listCardQueries, renderCards } from "./detail-cards.js";
 import { getElement, renderTable, setText, setTotal } from "./dom.js";
 import {
   createMoneyFormatter,
@@ -14,6 +22,7 @@ import { renderChart } from "./revenue-chart.js";
 import { addDays, formatRoute, getDayRange } from "./route.js";
 import { getClaims } from "./session.js";
 
+/** @import { Catalog } from "./catalog.js" */
 /** @import { Row } from "./api.js" */
 /** @import { DayRange, Route } from "./route.js" */
 
@@ -30,77 +39,108 @@ export const revenueView = {
       : `Seller ${describeSeller(route) ?? ""}`.trim();
   },
 
-  async loadScreen(route, signal) {
-    if (route.seller !== null && !/^-?\d+$/.test(route.seller)) {
-      throw new Error(`seller=${route.seller} is not an integer.`);
-    }
-    const range = getDayRange(route);
-    const scope = { ...selectSeller(route), "day.gte": range.from, "day.lte": range.to };
-    const filter = { ...scope, currency: route.currency };
-    const ranking = { group_by: "seller_id", order_by: "-net_cents", limit: `${TOP_SELLER_COUNT}` };
-    const previousDays = {
-      "day.gte": addDays(range.from, -range.dayCount),
-      "day.lte": addDays(range.from, -1),
-    };
-    const lacksSeller =
-      route.view === "seller" && route.seller === null && getClaims().role !== "seller";
-
-    const revenueQueries = [
-      formatQuery(REVENUE_VIEW, { ...scope, group_by: "currency", order_by: "-order_count" }),
-    ];
-    const refundQueries = [formatQuery(REFUND_VIEW, { ...scope, group_by: "currency" })];
-    if (route.currency !== null) {
-      revenueQueries.push(
-        formatQuery(REVENUE_VIEW, { ...filter, group_by: "day" }),
-        formatQuery(REVENUE_VIEW, { ...filter, ...previousDays, group_by: "currency" }),
-      );
-      refundQueries.push(
-        formatQuery(REFUND_VIEW, { ...filter, group_by: "reason", order_by: "-refund_cents" }),
-      );
-      if (route.view === "marketplace" || lacksSeller) {
-        revenueQueries.push(formatQuery(REVENUE_VIEW, { ...filter, ...ranking }));
-      }
-    }
-    const { snapshot, results } = await fetchGrantedViews(revenueQueries, refundQueries, signal);
-    const [totals, days, previousTotals, topSellers = []] = results.slice(0, revenueQueries.length);
-    const [refundTotals = [], reasons] = results.slice(revenueQueries.length);
-    const currencies = [...new Set([...totals, ...refundTotals].map((row) => row.currency))];
-
-    if (route.currency === null && currencies.length > 0) {
-      return { redirect: { ...route, currency: currencies[0] } };
-    }
-    if (lacksSeller && topSellers.length > 0) {
-      return { redirect: { ...route, seller: String(topSellers[0].seller_id) } };
-    }
-    const { currency } = route;
-    const isEmpty = currency === null || lacksSeller || !currencies.includes(currency);
-    const parameters = { ...filter, group_by: "day,currency" };
-    const seller = describeSeller(route);
-    const csvExport = { view: REVENUE_VIEW, parameters, snapshot, seller, currency, range };
-    return {
-      snapshot,
-      exportsByButtonId: isEmpty ? undefined : { "download-chart": csvExport },
-      render() {
-        const options = currencies.toSorted().map((code) => [code, code]);
-        renderOptions("currency", options, currency ?? "");
-        const inCurrency = currency === null ? "" : ` in ${currency}`;
-        getElement("revenue-tiles").hidden = isEmpty;
-        setText(
-          "revenue-placeholder",
-          isEmpty ? `No orders${inCurrency} for ${formatDayRange(range)}.` : "",
-        );
-        if (!isEmpty) {
-          const total = totals.find((row) => row.currency === currency);
-          renderTotals(total, previousTotals[0], range, currency);
-          renderDays(days, range, currency);
-          renderTopSellers(topSellers, total?.net_cents ?? 0n, route, currency);
-          renderReasons(reasons, currency);
-          renderCurrencies(totals, route);
-        }
-      },
-    };
-  },
+  loadScreen: (route, signal) =>
+    loadWithCatalog(signal, (catalog) => loadRevenue(catalog, route, signal)),
 };
+
+/**
+ * @param {Catalog} catalog
+ * @param {Route} route
+ * @param {AbortSignal} signal
+ * @returns {ReturnType<import("./app.js").View["loadScreen"]>}
+ */
+async function loadRevenue(catalog, route, signal) {
+  if (!catalog.hasMarketplaceView(REVENUE_VIEW)) {
+    if (catalog.rollups.length > 0 && !new URLSearchParams(location.search).has("view")) {
+      return { redirect: { ...route, view: "explore" } };
+    }
+    throw new MissingViewError(describeMissingRevenue());
+  }
+  if (route.seller !== null && !/^-?\d+$/.test(route.seller)) {
+    throw new Error(`The seller “${route.seller}” is not a whole number.`);
+  }
+  const range = getDayRange(route);
+  const scope = { ...selectSeller(route), "day.gte": range.from, "day.lte": range.to };
+  const filter = { ...scope, currency: route.currency };
+  const ranking = { group_by: "seller_id", order_by: "-net_cents", limit: `${TOP_SELLER_COUNT}` };
+  const previousDays = {
+    "day.gte": addDays(range.from, -range.dayCount),
+    "day.lte": addDays(range.from, -1),
+  };
+  const lacksSeller =
+    route.view === "seller" && route.seller === null && getClaims().role !== "seller";
+
+  const hasRefunds = catalog.canRead(REFUND_VIEW);
+  /** @type {Record<string, string>} */
+  const queries = {
+    totals: formatQuery(REVENUE_VIEW, { ...scope, group_by: "currency", order_by: "-order_count" }),
+  };
+  if (hasRefunds) {
+    queries.refundTotals = formatQuery(REFUND_VIEW, { ...scope, group_by: "currency" });
+  }
+  if (route.currency !== null) {
+    queries.days = formatQuery(REVENUE_VIEW, { ...filter, group_by: "day" });
+    queries.previousTotals = formatQuery(REVENUE_VIEW, {
+      ...filter,
+      ...previousDays,
+      group_by: "currency",
+    });
+    if (hasRefunds) {
+      queries.reasons = formatQuery(REFUND_VIEW, {
+        ...filter,
+        group_by: "reason",
+        order_by: "-refund_cents",
+      });
+    }
+    if (route.view === "marketplace" || lacksSeller) {
+      queries.topSellers = formatQuery(REVENUE_VIEW, { ...filter, ...ranking });
+    }
+    Object.assign(queries, lacksSeller ? {} : listCardQueries(catalog, route.view, filter));
+  }
+  const { snapshot, rows } = await fetchNamedPage(queries, signal);
+  const { totals, refundTotals = [], days, previousTotals, reasons, topSellers = [] } = rows;
+  const currencies = [...new Set([...totals, ...refundTotals].map((row) => row.currency))];
+
+  if (route.currency === null && currencies.length > 0) {
+    return { redirect: { ...route, currency: currencies[0] } };
+  }
+  if (lacksSeller && topSellers.length > 0) {
+    return { redirect: { ...route, seller: String(topSellers[0].seller_id) } };
+  }
+  const { currency } = route;
+  const isEmpty = currency === null || lacksSeller || !currencies.includes(currency);
+  const parameters = { ...filter, group_by: "day,currency" };
+  const seller = describeSeller(route);
+  const csvExport = {
+    view: REVENUE_VIEW,
+    parameters,
+    snapshot,
+    scope: { seller, currency, range },
+  };
+  return {
+    snapshot,
+    exportsByButtonId: isEmpty ? undefined : { "download-chart": csvExport },
+    render() {
+      const options = currencies.toSorted().map((code) => [code, code]);
+      renderOptions("currency", options, currency ?? "");
+      const inCurrency = currency === null ? "" : ` in ${currency}`;
+      getElement("revenue-tiles").hidden = isEmpty;
+      setText(
+        "revenue-placeholder",
+        isEmpty ? `No orders${inCurrency} for ${formatDayRange(range)}.` : "",
+      );
+      if (!isEmpty) {
+        const total = totals.find((row) => row.currency === currency);
+        renderTotals(total, previousTotals[0], range, currency);
+        renderDays(days, range, currency);
+        renderTopSellers(topSellers, total?.net_cents ?? 0n, route, currency);
+        renderReasons(catalog, reasons, currency);
+        renderCards(catalog, route.view, rows, currency);
+        renderCurrencies(totals, route);
+      }
+    },
+  };
+}
 
 /**
  * Repeats a seller's filter, because a node without a secret ignores the token.
@@ -118,23 +158,6 @@ function selectSeller(route) {
  */
 function describeSeller(route) {
   return route.seller ?? getClaims().filter?.replace(/^seller_id=/, "") ?? null;
-}
-
-/**
- * Omits `refundQueries` for a seller that has no grant for their view.
- * @param {string[]} revenueQueries
- * @param {string[]} refundQueries
- * @param {AbortSignal} signal
- */
-async function fetchGrantedViews(revenueQueries, refundQueries, signal) {
-  try {
-    return await fetchPage([...revenueQueries, ...refundQueries], null, signal);
-  } catch (error) {
-    if (error instanceof RefusalError && error.lacksView && getClaims().role === "seller") {
-      return fetchPage(revenueQueries, null, signal);
-    }
-    throw error;
-  }
 }
 
 /**
@@ -215,12 +238,17 @@ function renderTopSellers(rows, totalNetCents, route, currency) {
 }
 
 /**
- * @param {Row[] | undefined} rows undefined if the view is not granted
+ * @param {Catalog} catalog
+ * @param {Row[] | undefined} rows undefined if the view is not readable
  * @param {string} currency
  */
-function renderReasons(rows, currency) {
+function renderReasons(catalog, rows, currency) {
   if (rows === undefined) {
-    renderTable("reason-table", [], "Not available to sellers");
+    const absence =
+      getClaims().role === "seller"
+        ? "Not available to sellers"
+        : `This lake lacks the view ${REFUND_VIEW}`;
+    renderTable("reason-table", [], catalog.refusalsByView.get(REFUND_VIEW) ?? absence);
     return;
   }
   const formatMoney = createMoneyFormatter(currency);

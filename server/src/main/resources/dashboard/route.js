@@ -5,8 +5,9 @@ import { getClaims } from "./session.js";
 const DAY_MILLIS = 86_400_000;
 const MAX_DAY_COUNT = 1_096;
 const DEFAULT_RANGE = "30";
+const FILTER_PREFIX = "filter.";
 
-/** @typedef {"seller" | "marketplace" | "finance" | "health"} ViewName */
+/** @typedef {"seller" | "marketplace" | "explore" | "finance" | "health"} ViewName */
 /** @typedef {{ from: string, to: string, dayCount: number }} DayRange */
 
 /**
@@ -18,6 +19,10 @@ const DEFAULT_RANGE = "30";
  * @property {string} range one of `listRanges`
  * @property {string | null} from the first day of a custom range
  * @property {string | null} to its last day
+ * @property {string | null} rollup the explored view of the schema
+ * @property {string | null} group the explorer's dimension; null until its defaults are chosen
+ * @property {string | null} measure that of the explorer's chart
+ * @property {Map<string, string>} filters the explorer's, by their names in the API
  */
 
 /**
@@ -27,11 +32,11 @@ const DEFAULT_RANGE = "30";
 export function listAllowedViews() {
   switch (getClaims().role) {
     case "seller":
-      return ["seller"];
+      return ["seller", "explore"];
     case "writer":
       return ["health"];
     default:
-      return ["marketplace", "seller", "finance", "health"];
+      return ["marketplace", "seller", "explore", "finance", "health"];
   }
 }
 
@@ -55,6 +60,7 @@ export function readRoute() {
   const view = views.find((name) => name === parameters.get("view")) ?? views[0];
   const tag = view === "finance" ? parameters.get("tag") : null;
   const range = listRanges(view, tag).find(([value]) => value === parameters.get("range"))?.[0];
+  const explored = view === "explore" ? parameters : new URLSearchParams();
   return {
     view,
     // A seller's filter is in its token.
@@ -64,16 +70,28 @@ export function readRoute() {
     range: range ?? DEFAULT_RANGE,
     from: range === "custom" ? parameters.get("from") : null,
     to: range === "custom" ? parameters.get("to") : null,
+    rollup: explored.get("rollup"),
+    group: explored.get("group"),
+    measure: explored.get("measure"),
+    filters: new Map(
+      [...explored]
+        .filter(([name, value]) => name.startsWith(FILTER_PREFIX) && value !== "")
+        .map(([name, value]) => [name.slice(FILTER_PREFIX.length), value]),
+    ),
   };
 }
 
 /** @param {Route} route */
-export function formatRoute(route) {
-  const parameters = new URLSearchParams();
-  for (const [name, value] of Object.entries(route)) {
+export function formatRoute({ view, rollup, group, measure, filters, ...pickers }) {
+  const parameters = new URLSearchParams({ view });
+  const isExplorer = view === "explore";
+  for (const [name, value] of Object.entries(isExplorer ? { rollup, group, measure } : pickers)) {
     if (value !== null) {
       parameters.set(name, value);
     }
+  }
+  for (const [name, value] of isExplorer ? filters : []) {
+    parameters.set(FILTER_PREFIX + name, value);
   }
   return `?${parameters}`;
 }
@@ -99,8 +117,8 @@ export function getDayRange(route, endTime) {
   if (route.range !== "custom") {
     return getRecentDays(Number(route.range), endTime);
   }
-  const from = checkDay("from", route.from ?? "");
-  const to = checkDay("to", route.to ?? "");
+  const from = checkDay("first", route.from ?? "");
+  const to = checkDay("last", route.to ?? "");
   const dayCount = (Date.parse(to) - Date.parse(from)) / DAY_MILLIS + 1;
   if (dayCount < 1 || dayCount > MAX_DAY_COUNT) {
     throw new Error(`The range from ${from} to ${to} must have 1 to ${MAX_DAY_COUNT} days.`);
@@ -117,12 +135,15 @@ export function addDays(day, dayCount) {
 }
 
 /**
- * @param {string} name
+ * @param {"first" | "last"} bound
  * @param {string} day
  */
-function checkDay(name, day) {
+function checkDay(bound, day) {
+  if (day === "") {
+    throw new Error(`Choose the ${bound} day of the range.`);
+  }
   if (Number.isNaN(Date.parse(day)) || addDays(day, 0) !== day) {
-    throw new Error(`${name}=${day} is not a date such as 2027-01-05.`);
+    throw new Error(`The ${bound} day, “${day}”, is not a date such as 2027-01-05.`);
   }
   return day;
 }

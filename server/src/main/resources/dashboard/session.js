@@ -11,6 +11,9 @@ const MIN_SNAPSHOT_KEY = `min-snapshot-${document.body.dataset.lakeKey}`;
 
 /** @typedef {{ role: string, filter?: string, exp?: number }} Claims */
 
+/** @type {bigint | null} */
+let lostSnapshotId = null;
+
 export function getToken() {
   return sessionStorage.getItem(TOKEN_KEY);
 }
@@ -71,6 +74,17 @@ export function raiseMinSnapshotId(snapshotId) {
   if (snapshotId > getMinSnapshotId()) {
     sessionStorage.setItem(MIN_SNAPSHOT_KEY, String(snapshotId));
   }
+}
+
+/** Lets the figures go backward once, after the lake itself has. */
+export function resetSession() {
+  lostSnapshotId = getMinSnapshotId();
+  sessionStorage.removeItem(MIN_SNAPSHOT_KEY);
+}
+
+/** Returns the snapshot that this document's session had before `resetSession`, or null. */
+export function getLostSnapshotId() {
+  return lostSnapshotId;
 }
 
 /**

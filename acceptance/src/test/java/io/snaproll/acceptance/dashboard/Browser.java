@@ -193,6 +193,13 @@ final class Browser implements AutoCloseable {
     Files.write(directory.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
   }
 
+  /** Saves the end of the page, and returns to its start. */
+  void saveBottomScreenshot(String name) throws IOException {
+    runScript("scrollTo(0, document.body.scrollHeight)");
+    saveScreenshot(name);
+    runScript("scrollTo(0, 0)");
+  }
+
   /** Fails on any script error or violation of the content security policy since the last call. */
   void assertCleanConsole() {
     assertThat(driver.manage().logs().get(LogType.BROWSER).getAll())

@@ -1,5 +1,6 @@
 package io.snaproll.acceptance.dashboard;
 
+import static io.snaproll.acceptance.Fixtures.changeSchema;
 import static io.snaproll.acceptance.Fixtures.commitOrders;
 import static io.snaproll.acceptance.Fixtures.createSellerToken;
 import static io.snaproll.acceptance.Fixtures.createToken;
@@ -167,6 +168,13 @@ class DashboardRecoveryTest {
       proxy.setUpstream(client);
       browser.waitUntilTextIs("#net", "$7.00");
 
+      browser.findElement("#health-link").click();
+      browser.waitUntilTextIs("#health", "All members are live");
+      browser.runScript("window.isOldDocument = true");
+      proxy.setUpstream(cluster.getClient(0));
+      Waiting.waitUntil(
+          "the tab reloads", () -> browser.runScript("return window.isOldDocument") == null);
+
       browser.openUrl(client.getUrl() + "/?view=health");
       browser.waitUntilTextIs("#health", "All members are live");
       Path lake = other.getLakeDirectory();
@@ -202,6 +210,65 @@ class DashboardRecoveryTest {
       proxy.setUpstream(cluster.getClient(0));
       browser.waitUntilTextIs("#net", "$42.00");
     }
+  }
+
+  @Test
+  void tabFollowsALakeThatWasRecoveredFromAPlainCopy() {
+    try (Cluster original = Cluster.builder("recovery-original").addNodes(1).startCluster()) {
+      ApiClient client = original.getClient(0);
+      commitMarchOrders(client);
+      Path copy = original.getDirectory().resolve("copy");
+      original.getNode(0).pauseProcess();
+      Directories.copyDirectory(original.getLakeDirectory(), copy);
+      original.getNode(0).resumeProcess();
+      original.waitUntilReady();
+      for (int version = 1; version <= 50; version++) {
+        commitOrders(client, formatOrder("lost", version, 42, MARCH_NOON, "USD", version, 0));
+      }
+      proxy.setUpstream(client);
+      browser.openUrl(proxy.getUrl() + "/?view=seller&seller=42&currency=USD" + MARCH);
+      browser.waitUntilTextIs("#net", "$42.50");
+      try (Cluster recovered =
+          Cluster.builder("recovery-copy")
+              .useExistingLake(copy.toString())
+              .addNodes(1)
+              .startCluster()) {
+        proxy.setUpstream(recovered.getClient(0));
+
+        browser.waitUntilTextIs("#net", "$42.00");
+        assertThat(browser.readText("#rewind-notice")).contains("recovered from an earlier copy");
+
+        changeSchema(recovered.getClient(0), "DROP MATERIALIZED VIEW seller_daily_refunds");
+        browser.waitUntilTextIs(
+            "#reason-table tbody", "This lake lacks the view seller_daily_refunds");
+        browser.findElement("#finance-link").click();
+        browser.waitUntilTextContains("#finance-table", "JPY 1 ¥900 ¥0 ¥900 –");
+      }
+    }
+  }
+
+  @Test
+  void healthBlamesTheLakeOnlyAfterItsOutageHasLasted() {
+    browser.openUrl(proxy.getUrl() + "/?view=health");
+    browser.waitUntilTextIs("#health", "All members are live");
+    browser.runScript(
+        """
+        window.healthTexts = [];
+        const health = document.getElementById("health");
+        new MutationObserver(() => healthTexts.push(health.textContent)).observe(health, {childList: true});
+        const send = fetch;
+        fetch = async (path, options) => {
+          const response = await send(path, options);
+          const text = (await response.text()).replace('"lake_available":true', '"lake_available":false');
+          fetch = send;
+          return new Response(text, response);
+        };
+        """);
+    Waiting.waitUntil(
+        "the status recovers", () -> (Long) browser.runScript("return healthTexts.length") == 2);
+    assertThat(browser.runScript("return healthTexts"))
+        .isEqualTo(
+            List.of("node-0 is checking its connection to the lake", "All members are live"));
   }
 
   private static void commitMarchOrders(ApiClient admin) {

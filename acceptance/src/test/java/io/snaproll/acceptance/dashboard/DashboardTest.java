@@ -191,10 +191,11 @@ class DashboardTest {
     browser.waitUntilTextIs("#net", "$2.50");
 
     browser.findElement("#seller").sendKeys("x", Keys.ENTER);
-    browser.waitUntilTextIs("#failure", "seller=%dx is not an integer.".formatted(sellerId));
+    browser.waitUntilTextIs(
+        "#failure", "The seller “%dx” is not a whole number.".formatted(sellerId));
     assertThat(browser.readTexts("#net")).isEmpty();
     browser.openUrl(admin.getUrl() + "/?range=custom&from=2027-02-30&to=2027-03-05");
-    browser.waitUntilTextContains("#failure", "from=2027-02-30 is not a date");
+    browser.waitUntilTextContains("#failure", "The first day, “2027-02-30”, is not a date");
   }
 
   /** The shipped HAProxy repeats no page whose body has one of these names. */
@@ -316,7 +317,8 @@ class DashboardTest {
     browser.signIn(token);
 
     browser.waitUntilTextIs("#net", "$42.00");
-    assertThat(browser.readTexts("nav a, #title")).containsExactly("Seller", "Seller " + sellerId);
+    assertThat(browser.readTexts("nav a, #title"))
+        .containsExactly("Seller", "Views", "Seller " + sellerId);
     assertThat(browser.readTexts("#seller-field, #top-seller-card")).isEmpty();
     Object requestUrls =
         browser.runScript("return performance.getEntries().map((entry) => entry.name)");
@@ -365,7 +367,12 @@ class DashboardTest {
         .isEqualTo(admin.queryRollup("seller_daily_revenue?tag=close&format=csv").body());
 
     assertThat(cluster.runVerify().exitCode()).isZero();
+    browser.waitUntilTextContains("#verification-detail", "Every group is equal at snapshot");
+    assertThat(browser.readText("#verification"))
+        .isEqualTo("This tag is not the one that was verified");
+    browser.selectOption("tag", "");
     browser.waitUntilTextIs("#verification", "Every group is equal");
+    browser.selectOption("tag", "close");
     admin.sendWithRetries(
         "POST", "/v1/verifications", "{\"snapshot_id\":" + taggedId + ",\"difference_count\":3}");
     browser.waitUntilTextIs("#verification", "Groups that differ: 3");
@@ -382,10 +389,12 @@ class DashboardTest {
       JsonNode snapshotId = client.getPath("/v1/status").getField("committed_snapshot_id");
       client.sendWithRetries("PUT", "/v1/tags/first", "{\"snapshot_id\":" + snapshotId + "}");
       browser.openUrl(client.getUrl());
-      browser.waitUntilTextContains("#failure", "This lake lacks the marketplace views");
+      browser.waitUntilTextIs("#explore-table tbody", "No rows match these filters");
+      assertThat(browser.readTexts("nav a")).containsExactly("Views", "Finance", "Health");
       browser.findElement("#finance-link").click();
       browser.waitUntilTextContains("#tag-table", "first");
-      assertThat(browser.readText("#finance-placeholder")).contains("lacks the marketplace views");
+      assertThat(browser.readText("#finance-placeholder"))
+          .contains("lacks the marketplace's view seller_daily_revenue");
       browser.findElement("#health-link").click();
       browser.waitUntilTextIs("#live-nodes", "1 of 1");
       Fixtures.changeSchema(client, Fixtures.UNCONNECTED_SOURCE_DDL);

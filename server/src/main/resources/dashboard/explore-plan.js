@@ -1,0 +1,108 @@
+/** Turns the explorer's choices into a query whose measures are all exact. */
+
+/** @import { Measure, Rollup } from "./catalog.js" */
+
+export const MAX_ROW_COUNT = 200;
+
+/** The value of `group` that keeps every dimension. */
+export const ALL_DIMENSIONS = "*";
+
+/**
+ * @typedef {object} Plan
+ * @property {string[]} groupBy the chosen dimension, then those that `measure` needs
+ * @property {Measure | undefined} measure the one of the chart
+ * @property {Measure[]} omittedMeasures those without an exact value for these groups
+ * @property {boolean} isByTime whether the rows are the newest, instead of the largest
+ * @property {boolean} mixesUnits
+ * @property {import("./api.js").QueryParameters} parameters without the limit
+ */
+
+/** @param {{ type: string }} column */
+export function isTemporal({ type }) {
+  return /^(DATE|TIMESTAMP)/.test(type);
+}
+
+/** @param {{ type: string }} column */
+export function isText({ type }) {
+  return /CHAR|TEXT/.test(type);
+}
+
+/** @param {Rollup} rollup */
+export function listNumericMeasures(rollup) {
+  return rollup.measures.filter((measure) => !isTemporal(measure));
+}
+
+/**
+ * Returns the names of the filters of a dimension, which are those of the API.
+ * @param {import("./catalog.js").Dimension} dimension
+ */
+export function listFilterNames(dimension) {
+  return isTemporal(dimension)
+    ? [`${dimension.name}.gte`, `${dimension.name}.lte`]
+    : [dimension.name];
+}
+
+/**
+ * Returns the dimensions that must have one value in each row for `measure` to be exact.
+ * @param {Rollup} rollup
+ * @param {Measure | undefined} measure
+ */
+function listRequiredDimensions(rollup, measure) {
+  return rollup.dimensions
+    .map((dimension) => dimension.name)
+    .filter(
+      (name) =>
+        measure?.rule === "none" ||
+        (measure?.rule === "distinct_count" && name !== rollup.time_column) ||
+        (measure?.has_unit && name === rollup.unit_column),
+    );
+}
+
+/**
+ * @param {Rollup} rollup
+ * @param {import("./route.js").Route} route
+ * @returns {Plan}
+ */
+export function createPlan(rollup, route) {
+  const filters = Object.fromEntries(
+    rollup.dimensions
+      .flatMap(listFilterNames)
+      .map((name) => [name, route.filters.get(name) ?? null]),
+  );
+  const fixedNames = rollup.dimensions
+    .filter((dimension) => {
+      const value = route.filters.get(dimension.name);
+      return !isTemporal(dimension) && value && (isText(dimension) || !value.includes(","));
+    })
+    .map((dimension) => dimension.name);
+  const measure = listNumericMeasures(rollup).find(({ name }) => name === route.measure);
+  const chosen = rollup.dimensions.find(({ name }) => name === route.group);
+  const groupBy = [
+    ...new Set([
+      ...(chosen ? [chosen] : rollup.dimensions).map(({ name }) => name),
+      ...listRequiredDimensions(rollup, measure).filter((name) => !fixedNames.includes(name)),
+    ]),
+  ];
+  const omittedMeasures = rollup.measures.filter((other) =>
+    listRequiredDimensions(rollup, other).some(
+      (name) => !groupBy.includes(name) && !fixedNames.includes(name),
+    ),
+  );
+  const isByTime = chosen !== undefined && isTemporal(chosen);
+  const orderName = isByTime ? chosen.name : measure?.name;
+  const measures = rollup.measures.filter((other) => !omittedMeasures.includes(other));
+  return {
+    groupBy,
+    measure,
+    omittedMeasures,
+    isByTime,
+    mixesUnits: measure?.has_unit === true && !fixedNames.includes(rollup.unit_column ?? ""),
+    parameters: {
+      ...filters,
+      // Without it, a view's equal rows stay apart.
+      group_by: chosen ? groupBy.join(",") : null,
+      measures: omittedMeasures.length > 0 ? measures.map(({ name }) => name).join(",") : null,
+      order_by: orderName === undefined ? null : `-${orderName}`,
+    },
+  };
+}
