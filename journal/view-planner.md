@@ -57,8 +57,18 @@ The rows were `TpchTest`'s at 60 times its size, from four writers, at a load av
 
 By calculation, the largest value inside an operator at scale factor 1 is Q14's `100.00 * SUM(...)`: about 4.5e16 unscaled, so it overflows 64 bits from a scale factor of about 200. Q1's sums are added by the shards, which have no such limit.
 
+## Ranks
+
+| question | options | chosen, and why |
+| --- | --- | --- |
+| The operator | Self-joins that count the earlier rows; a tree with counts in its pages; or reading a key's first rows | Reading. The joins are quadratic. Counts would find a row's rank in logarithmic time, but every later row's rank changes too, so the output is linear anyway. |
+| The order of text | Sort each key in memory; order all stored text by value; or sort fields with an encoding of their own | Sort fields. Memory would bound the ties of a large partition, and ordered text would lose the packed UUIDs in every join. A column that is sorted and selected is stored twice. |
+| Ties of `ROW_NUMBER` | Refuse unless the order is provably unique; follow the stored order; or extend the order | Extend it. A refusal would hit the usual "latest row of each key", and the stored order is the planner's, which `verify` must not know. |
+| A large partition without a bound | Refuse the view; fail it for good; or an error while it lasts | The error. Sizes are unknown at creation, and an error that is a function of the rows needs no state. |
+
 ## Wrong guesses
 
+- **One table needs no check of who owns a row.** That held for aggregates. With `PARTITION BY cents` and then `WHERE cents = seller_id`, a seller's rank counted other sellers' rows. A test case that I wrote for the proof found it.
 - **A table that is looked up by its key is reference data.** The exchange rates of `seller_daily_usd` must be, or no seller could read that view. An independent test joined `refunds` on a text that a seller controls, and read any seller's refund.
   A table that the schema's column names tie to the sellers is now excluded. Requiring a declaration for each reference table would be stricter, but would refuse the plain `GRANT` of the example schema.
 - **`SUM(BIGINT)` is a `BIGINT` inside a query.** PostgreSQL makes it a `numeric`, so `ROUND(SUM(a) / COUNT(*), 2)` would have been truncated without a warning. It is a decimal until it becomes a measure.

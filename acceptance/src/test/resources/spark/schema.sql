@@ -45,3 +45,16 @@ WHERE is_paid IS NOT FALSE OR label > 'b' OR quantity IN (1, -2)
 GROUP BY 1, 2, 3;
 
 CREATE MATERIALIZED VIEW no_groups AS SELECT id, COUNT(*) AS row_count FROM empty GROUP BY 1;
+
+CREATE MATERIALIZED VIEW first_sales AS
+SELECT * FROM (
+    SELECT is_paid, sale_id,
+           ROW_NUMBER() OVER (PARTITION BY is_paid ORDER BY label DESC, sold_at NULLS FIRST) AS position
+    FROM sales) s
+WHERE position <= 50;
+
+CREATE MATERIALIZED VIEW label_ranks AS
+SELECT label, RANK() OVER (ORDER BY MAX(quantity)) AS by_quantity,
+       DENSE_RANK() OVER (ORDER BY label DESC NULLS LAST) AS by_label, COUNT(*) AS sale_count
+FROM sales
+GROUP BY 1;

@@ -50,7 +50,13 @@ public final class RowChangeWriter {
     int idBytes = key.size();
     values.clear();
     for (int i = 0; i < row.dimensionCount(); i++) {
-      ArrangedValues.writeValue(row, i, packedUuid, i < target.keyColumnCount() ? key : values);
+      if (i < target.keyColumnCount()) {
+        ArrangedValues.writeValue(row, i, packedUuid, key);
+      } else if (i < target.getValueIndex()) {
+        SortValues.writeValue(row, i, target.sortOrders().get(i - target.keyColumnCount()), values);
+      } else {
+        ArrangedValues.writeValue(row, i, packedUuid, values);
+      }
     }
     long keyHash = KEY_HASHER.hashBytesToLong(key.array(), idBytes, key.size() - idBytes);
     int partition = (int) Math.unsignedMultiplyHigh(keyHash, partitionCount);

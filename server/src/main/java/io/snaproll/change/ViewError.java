@@ -9,7 +9,10 @@ public enum ViewError {
   JOIN_BUDGET(1),
 
   /** A join has yet to restate some rows. It removes the error when it has finished. */
-  RESTATING(2);
+  RESTATING(2),
+
+  /** A partition has too many ranked rows. The error goes when it has fewer. */
+  RANK_LIMIT(3);
 
   private final int id;
 

@@ -22,13 +22,22 @@ final class ArrangementUpdater {
   /** A delta copies its row out of a larger page, so that a slice does not retain many of those. */
   private static final int MAX_RETAINED_PAGE_BYTES = 4096;
 
+  /** Reads the deltas of a slice, once its trees have them all. */
+  private interface SliceReader {
+    /** Returns false if it has yielded, and must be called again with the same slice. */
+    boolean resume(List<KeyChanges> slice, OperatorOutput output) throws IOException;
+  }
+
   private final Arrangement arrangement;
   private final byte[] encodedId;
   private final RowTree.Layout layout;
   private final TreeEditor editor;
   private final Accumulators sums;
   private final List<UnaryOperator> unaryOperators = new ArrayList<>();
-  private final List<JoinSide> joinSides = new ArrayList<>();
+
+  /** The sides of joins, and the ranks. */
+  private final List<SliceReader> sliceReaders = new ArrayList<>();
+
   private final List<ArrangementUpdater> partners = new ArrayList<>();
 
   /** Those whose {@link RowTree#isLarge} has changed in this snapshot. */
@@ -42,7 +51,7 @@ final class ArrangementUpdater {
   private boolean sumsGroups;
   private List<KeyChanges> slice = List.of();
 
-  /** Counts the unary operators, and then the joins, that have finished {@link #slice}. */
+  /** Counts the unary operators, and then the slice readers, that have finished {@link #slice}. */
   private int finishedReaderCount;
 
   ArrangementUpdater(Arrangement arrangement, PageCache pages, TreeEditor editor, int pageBytes) {
@@ -59,6 +68,10 @@ final class ArrangementUpdater {
     unaryOperators.add(UnaryOperator.create(rows, editor));
   }
 
+  void addRank(RankOperator rank) {
+    sliceReaders.add(rank::resume);
+  }
+
   /** Returns the index of {@code partner} in {@link KeyChanges#partnerTrees}. */
   int addPartner(ArrangementUpdater partner) {
     if (!partners.contains(partner)) {
@@ -68,7 +81,7 @@ final class ArrangementUpdater {
   }
 
   void addJoin(JoinSide side, boolean joinSumsGroups) {
-    joinSides.add(side);
+    sliceReaders.add(side::resume);
     sumsGroups |= joinSumsGroups && arrangement.isGrouped();
   }
 
@@ -147,11 +160,11 @@ final class ArrangementUpdater {
 
   private boolean resumeReaders(OperatorOutput output) throws IOException {
     int unaryCount = unaryOperators.size();
-    for (; !slice.isEmpty() && finishedReaderCount < unaryCount + joinSides.size(); ) {
+    for (; !slice.isEmpty() && finishedReaderCount < unaryCount + sliceReaders.size(); ) {
       boolean isFinished =
           finishedReaderCount < unaryCount
               ? unaryOperators.get(finishedReaderCount).output.resumeFlows(output)
-              : joinSides.get(finishedReaderCount - unaryCount).resume(slice, output);
+              : sliceReaders.get(finishedReaderCount - unaryCount).resume(slice, output);
       if (!isFinished) {
         return false;
       }
@@ -177,7 +190,7 @@ final class ArrangementUpdater {
         applyChange(key, change);
         pages.flushIfFull();
       }
-      if (key.tree.isLarge() != wasLarge && !joinSides.isEmpty()) {
+      if (key.tree.isLarge() != wasLarge && !partners.isEmpty()) {
         resizedKeys.toggleKey(key.tree.rootKey);
       }
       countKey(key.tree, 1);
@@ -265,7 +278,7 @@ final class ArrangementUpdater {
   private void addDelta(
       KeyChanges key, Delta delta, @Nullable EncodedRow predecessor, @Nullable EncodedRow successor)
       throws IOException {
-    if (!joinSides.isEmpty()) {
+    if (!sliceReaders.isEmpty()) {
       key.deltas.add(delta);
     }
     for (int i = 0; i < unaryOperators.size(); i++) {

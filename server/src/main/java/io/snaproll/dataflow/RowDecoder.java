@@ -3,14 +3,17 @@ package io.snaproll.dataflow;
 import io.snaproll.change.Accumulators;
 import io.snaproll.change.ArrangedValues;
 import io.snaproll.change.EncodedRow;
+import io.snaproll.change.SortValues;
 import io.snaproll.common.ByteReader;
 import io.snaproll.schema.Arrangement;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.Measure;
 import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.ViewPlan.SortOrder;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
@@ -75,8 +78,8 @@ final class RowDecoder {
     if (readsKey) {
       decodeFields(openKey(rootKey), 0, keyColumnCount, target, rowIndex);
     }
-    ByteReader values = new ByteReader(row.array, row.valuesOffset);
-    decodeFields(values, keyColumnCount, textFlags.length, target, rowIndex);
+    ByteReader values = new ByteReader(row.array, findSortValuesEnd(row));
+    decodeFields(values, arrangement.getValueIndex(), textFlags.length, target, rowIndex);
     if (readFlags.length > textFlags.length) {
       sums.setSums(row);
       for (int i = textFlags.length; i < readFlags.length; i++) {
@@ -86,6 +89,19 @@ final class RowDecoder {
         }
       }
     }
+  }
+
+  /** Returns the offset in the row's array of the first value that is no sort field. */
+  int findSortValuesEnd(EncodedRow row) {
+    List<SortOrder> orders = arrangement.sortOrders();
+    if (orders.isEmpty()) {
+      return row.valuesOffset;
+    }
+    ByteReader values = new ByteReader(row.array, row.valuesOffset);
+    for (int i = 0; i < orders.size(); i++) {
+      SortValues.skipValue(values, textFlags[arrangement.keyColumnCount() + i], orders.get(i));
+    }
+    return values.position();
   }
 
   void setNulls(RowBatch target, int rowIndex) {

@@ -181,6 +181,8 @@ public final class Stage {
     ArrangementUpdater first = getUpdater(operator.inputs().getFirst());
     if (operator.source() instanceof ViewPlan.Join join) {
       addJoin(join, rows, first, getUpdater(operator.inputs().getLast()));
+    } else if (operator.source() instanceof ViewPlan.Rank rank) {
+      first.addRank(new RankOperator(rank, rows));
     } else {
       first.addUnaryOperator(rows);
     }

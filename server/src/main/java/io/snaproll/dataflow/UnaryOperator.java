@@ -10,9 +10,10 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An operator with one input. Its result is a function of the stored rows, whatever the signs of
- * their weights, and it emits that result's difference for each change. So the net output of a
- * snapshot is exact in any order of the changes. One thread at a time uses it.
+ * An operator with one input, whose result changes only beside a changed row. Its result is a
+ * function of the stored rows, whatever the signs of their weights, and it emits that result's
+ * difference for each change. So the net output of a snapshot is exact in any order of the changes.
+ * One thread at a time uses it.
  */
 abstract sealed class UnaryOperator {
   final OperatorRows output;
@@ -28,8 +29,8 @@ abstract sealed class UnaryOperator {
       case ViewPlan.Read _ -> new Read(output);
       case ViewPlan.Extreme extreme -> new Extreme(output, extreme.isGreatest(), editor);
       case ViewPlan.Lag _ -> new Lag(output);
-      case ViewPlan.Scan _, ViewPlan.Join _ ->
-          throw new IllegalArgumentException(output.operator.source() + " is not unary");
+      case ViewPlan.Scan _, ViewPlan.Join _, ViewPlan.Rank _ ->
+          throw new IllegalArgumentException(output.operator.source() + " has its own class");
     };
   }
 

@@ -9,6 +9,7 @@ import io.snaproll.common.RequestException;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.ValueText;
 import io.snaproll.schema.View;
+import io.snaproll.schema.ViewPlan;
 import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
@@ -26,8 +27,12 @@ import org.jspecify.annotations.Nullable;
  * @param failedRowCount the sum of the cells' {@link View#errorCountIndex} accumulators
  */
 record ErrorCounts(
-    long failedRowCount, long overflowCount, long joinBudgetCount, long restatingCount) {
-  static final ErrorCounts NONE = new ErrorCounts(0, 0, 0, 0);
+    long failedRowCount,
+    long overflowCount,
+    long joinBudgetCount,
+    long restatingCount,
+    long rankLimitCount) {
+  static final ErrorCounts NONE = new ErrorCounts(0, 0, 0, 0, 0);
 
   /** The reserved time of {@link #failedRowCount}; those of the {@link ViewError}s follow it. */
   static final long FAILED_ROWS_TIME = 2 * TimeRanges.MIN_TIME;
@@ -78,7 +83,8 @@ record ErrorCounts(
         counts.get(FAILED_ROWS_TIME),
         counts.get(computeReservedTime(ViewError.OVERFLOW.id())),
         counts.get(computeReservedTime(ViewError.JOIN_BUDGET.id())),
-        counts.get(computeReservedTime(ViewError.RESTATING.id())));
+        counts.get(computeReservedTime(ViewError.RESTATING.id())),
+        counts.get(computeReservedTime(ViewError.RANK_LIMIT.id())));
   }
 
   /**
@@ -101,6 +107,14 @@ record ErrorCounts(
           ("view=%s has no exact value at snapshot=%d: a change exceeded its restatement_budget,"
                   + " and the rows that join it are being recomputed; read a later snapshot")
               .formatted(view.name(), snapshotId));
+    }
+    if (rankLimitCount != 0) {
+      throw new RequestException(
+          ErrorCode.VIEW_OVERFLOW,
+          ("view=%s has no exact value at snapshot=%d: a partition of a window function has over"
+                  + " %d ranked rows; replace the view, and bound the rank in an enclosing query,"
+                  + " as in WHERE rank <= 10")
+              .formatted(view.name(), snapshotId, ViewPlan.Rank.DEFAULT_MAX_ROW_COUNT));
     }
     if (overflowCount != 0) {
       throw new RequestException(

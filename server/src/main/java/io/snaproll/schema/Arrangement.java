@@ -12,10 +12,16 @@ public record Arrangement(
     int id,
     int stage,
     int keyColumnCount,
+    List<ViewPlan.SortOrder> sortOrders,
     List<Column> fields,
     boolean isGrouped,
     List<Measure> measures,
     int accumulatorCount) {
+  /** Returns the index of the first field that is neither a key nor a sort field. */
+  public int getValueIndex() {
+    return keyColumnCount + sortOrders.size();
+  }
+
   /** Returns the number of columns that operators see. */
   public int countColumns() {
     return fields.size() + measures.size();

@@ -52,6 +52,7 @@ final class ArrangementPool {
    */
   record Draft(
       int keyColumnCount,
+      List<ViewPlan.SortOrder> sortOrders,
       int fixedCount,
       List<Field> fields,
       boolean isGrouped,
@@ -275,6 +276,7 @@ final class ArrangementPool {
         entry.id(),
         entry.identity().stage(),
         draft.keyColumnCount(),
+        draft.sortOrders(),
         IntStream.range(0, fields.size())
             .mapToObj(i -> Fields.withName(fields.get(i), Relation.Term.nameColumn(i)))
             .toList(),
@@ -291,6 +293,7 @@ final class ArrangementPool {
           case ViewPlan.Join join -> List.of(join.leftId(), join.rightId());
           case ViewPlan.Extreme(int id, _) -> List.of(id);
           case ViewPlan.Lag(int id) -> List.of(id);
+          case ViewPlan.Rank rank -> List.of(rank.arrangementId());
         };
     return ids.stream().map(id -> requireNonNull(entriesById.get(id)));
   }
@@ -299,6 +302,7 @@ final class ArrangementPool {
     int count = draft.fixedCount();
     return new Draft(
         draft.keyColumnCount(),
+        draft.sortOrders(),
         count,
         draft.fields().stream().limit(count).map(field -> Fields.withName(field, "")).toList(),
         draft.isGrouped(),

@@ -418,7 +418,10 @@ final class ExpressionCompiler {
     return new SchemaException(
         node.getSource()
             + " is not supported here; an expression depends on its row alone, and an aggregate"
-            + " belongs in SELECT or HAVING, outside any other");
+            + " belongs in SELECT or HAVING, outside any other"
+            + (RankBinder.hasRank(node)
+                ? "; a rank belongs in SELECT, so filter on it in an enclosing query"
+                : ""));
   }
 
   private SqlFragment describe(CharSequence sql, int firstReference) {

@@ -38,6 +38,7 @@ final class FlowPlanner {
       case Relation.Join join ->
           JoinPlanner.planJoin(this, join, select.filters(), select.values());
       case Relation.Group group -> List.of(planGroup(group, select));
+      case Relation.Rank rank -> RankPlanner.planRank(this, rank, select);
       case Relation.Select _, Relation.Union _ -> throw new IllegalStateException("not flattened");
     };
   }
@@ -88,6 +89,7 @@ final class FlowPlanner {
             -1);
     return new Draft(
         keyColumnCount,
+        List.of(),
         keyCount,
         Relation.Term.listFields(keys),
         true,

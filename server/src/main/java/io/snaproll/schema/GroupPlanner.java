@@ -193,6 +193,7 @@ final class GroupPlanner {
         planner.pool.addDraft(
             new Draft(
                 isGrouped ? keyCount + 1 : keyCount,
+                List.of(),
                 fields.size(),
                 fields,
                 isGrouped,

@@ -300,7 +300,7 @@ final class JoinPlanner {
               ? new JoinPlanner(planner, (Relation.Join) relation, orderedJoinCount - 1)
                   .planBranches(filters, columns)
               : planner.planRows(relation, filters, columns);
-      return new Draft(keys.size(), keys.size(), fields, false, List.of(), branches);
+      return new Draft(keys.size(), List.of(), keys.size(), fields, false, List.of(), branches);
     }
 
     /** Succeeds if the join reads plain columns of all groups, and its keys are keys of theirs. */

@@ -92,6 +92,7 @@ final class PlanBinder {
             plan.id(),
             plan.stage(),
             plan.keyColumnCount(),
+            plan.sortOrders(),
             toColumns(plan.fields()),
             plan.isGrouped(),
             plan.measures(),
@@ -206,6 +207,13 @@ final class PlanBinder {
         Input input = getOrderedInput(id);
         List<Field> columns = new ArrayList<>(input.columns());
         columns.add(makeNullable(columns.getLast()));
+        yield bindOperator(source, List.of(input), columns, TRUE);
+      }
+      case ViewPlan.Rank rank -> {
+        Input input = getInput(rank.arrangementId());
+        checkArgument(!input.arrangement().isGrouped(), "%s reads a grouped arrangement", source);
+        List<Field> columns = new ArrayList<>(input.columns());
+        columns.add(new Field("rank", ColumnType.BIGINT, false, TextType.TEXT, 1));
         yield bindOperator(source, List.of(input), columns, TRUE);
       }
       case ViewPlan.Join join -> bindJoin(join);

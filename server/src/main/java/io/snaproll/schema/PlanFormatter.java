@@ -55,10 +55,16 @@ final class PlanFormatter {
                       arrangement.id(),
                       arrangement.stage())
               + notes.describeArrangement(arrangement.id(), arrangement.stage()));
-      arrangement.flows().forEach(flow -> formatter.addFlow(flow, arrangement.keyColumnCount()));
+      arrangement
+          .flows()
+          .forEach(
+              flow ->
+                  formatter.addFlow(flow, arrangement.keyColumnCount(), arrangement.sortOrders()));
     }
     formatter.lines.add("Cells" + notes.describeCells());
-    plan.output().flows().forEach(flow -> formatter.addFlow(flow, flow.columns().size()));
+    plan.output()
+        .flows()
+        .forEach(flow -> formatter.addFlow(flow, flow.columns().size(), List.of()));
     return formatter.lines;
   }
 
@@ -67,7 +73,7 @@ final class PlanFormatter {
     return List.of("Cells" + notes.describeCells(), "  scan " + table.name());
   }
 
-  private void addFlow(ViewPlan.Flow flow, int keyColumnCount) {
+  private void addFlow(ViewPlan.Flow flow, int keyColumnCount, List<ViewPlan.SortOrder> orders) {
     Table table =
         flow.source() instanceof ViewPlan.Scan(int tableId)
             ? Iterables.find(tables, candidate -> candidate.id() == tableId)
@@ -78,7 +84,15 @@ final class PlanFormatter {
             + formatSource(flow.source(), table)
             + formatCondition(" where ", flow.filter(), table));
     addList("key", columns.subList(0, keyColumnCount), table);
-    addList("columns", columns.subList(keyColumnCount, columns.size()), table);
+    for (int i = 0; i < orders.size(); i++) {
+      lines.add(
+          "    order: %s%s NULLS %s"
+              .formatted(
+                  formatExpression(columns.get(keyColumnCount + i).expression(), table),
+                  orders.get(i).descends() ? " DESC" : "",
+                  orders.get(i).nullsFirst() ? "FIRST" : "LAST"));
+    }
+    addList("columns", columns.subList(keyColumnCount + orders.size(), columns.size()), table);
     addList("sums", flow.addends(), table);
   }
 
@@ -96,6 +110,12 @@ final class PlanFormatter {
       case ViewPlan.Extreme(int id, boolean isGreatest) ->
           (isGreatest ? "max of " : "min of ") + id;
       case ViewPlan.Lag(int id) -> "lag of " + id;
+      case ViewPlan.Rank rank ->
+          "%s of %d%s"
+              .formatted(
+                  Ascii.toLowerCase(rank.function().name()),
+                  rank.arrangementId(),
+                  rank.maxRank() == Long.MAX_VALUE ? "" : " up to " + rank.maxRank());
       case ViewPlan.Join join ->
           "%s join of %d and %d%s%s"
               .formatted(

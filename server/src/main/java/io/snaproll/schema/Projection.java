@@ -151,7 +151,7 @@ public final class Projection {
       try {
         result.setDimension(i, columnEvaluators[i].evaluate(rows, rowIndex, result.register));
       } catch (ArithmeticException _) {
-        if (arrangement == null || arrangement.isGrouped() || i < arrangement.keyColumnCount()) {
+        if (arrangement == null || arrangement.isGrouped() || i < arrangement.getValueIndex()) {
           return Outcome.FAILED;
         }
         result.setError(i);

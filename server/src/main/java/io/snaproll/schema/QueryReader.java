@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses the query of a view with PostgreSQL's grammar. One thread uses it. */
 final class QueryReader {
+  private static final String OTHER_WINDOW_FUNCTION =
+      "a window function other than ROW_NUMBER, RANK and DENSE_RANK";
+
   /** By the word at which the parser stops, the feature of SQL that views lack. */
   private static final Map<String, String> UNSUPPORTED_FEATURES =
       Map.ofEntries(
@@ -36,12 +39,19 @@ final class QueryReader {
           Map.entry("limit", "LIMIT"),
           Map.entry("offset", "OFFSET"),
           Map.entry("fetch", "FETCH"),
-          Map.entry("over", "a window function"),
-          Map.entry("row_number", "a window function"),
-          Map.entry("rank", "a window function"),
-          Map.entry("dense_rank", "a window function"),
-          Map.entry("lag", "a window function"),
-          Map.entry("lead", "a window function"));
+          Map.entry("window", "WINDOW"),
+          Map.entry("rows", "the frame of a window"),
+          Map.entry("range", "the frame of a window"),
+          Map.entry("collate", "COLLATE"),
+          Map.entry("over", OTHER_WINDOW_FUNCTION),
+          Map.entry("lag", OTHER_WINDOW_FUNCTION),
+          Map.entry("lead", OTHER_WINDOW_FUNCTION),
+          Map.entry("ntile", OTHER_WINDOW_FUNCTION),
+          Map.entry("percent_rank", OTHER_WINDOW_FUNCTION),
+          Map.entry("cume_dist", OTHER_WINDOW_FUNCTION),
+          Map.entry("first_value", OTHER_WINDOW_FUNCTION),
+          Map.entry("last_value", OTHER_WINDOW_FUNCTION),
+          Map.entry("nth_value", OTHER_WINDOW_FUNCTION));
 
   private final DdlReader reader;
   private final TokenReader tokens;

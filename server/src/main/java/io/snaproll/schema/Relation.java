@@ -169,6 +169,33 @@ public sealed interface Relation {
     }
   }
 
+  /** A value of a window's ORDER BY. Text is ordered by its bytes. */
+  record SortKey(Term term, ViewPlan.SortOrder order) {}
+
+  /**
+   * Each row of {@code input}, and then its rank among the rows with equal {@code partition}. Rows
+   * that tie under ROW_NUMBER are equal in every column that the query reads.
+   */
+  record Rank(
+      Relation input,
+      ViewPlan.RankFunction function,
+      List<Term> partition,
+      List<SortKey> order,
+      List<Field> fields)
+      implements Relation {
+    /** Returns whether an expression over its row has one value in each partition. */
+    boolean isFixedByPartition(Expression value) {
+      List<Expression> keys = Term.listExpressions(partition);
+      return Expressions.isConstant(
+          value.replace(node -> keys.contains(node) ? Expressions.ZERO : null));
+    }
+
+    @Override
+    public List<Relation> inputs() {
+      return List.of(input);
+    }
+  }
+
   /** UNION ALL. A column has the same type in all inputs. */
   record Union(List<Relation> inputs, List<Field> fields) implements Relation {}
 }

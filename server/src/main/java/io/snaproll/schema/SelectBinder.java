@@ -95,6 +95,11 @@ final class SelectBinder {
       throw new SchemaException(
           "a condition with both a subquery and a column of the enclosing query is not supported");
     }
+    if ((isScalar || !correlations.isEmpty()) && outputs.stream().anyMatch(RankBinder::hasRank)) {
+      throw new SchemaException(
+          "a window function is not supported in a subquery that names a column of the enclosing"
+              + " query, or that has an aggregate but no GROUP BY");
+    }
     SubqueryBinder.KeyedRows rows = outer.findKeys(input, correlations);
     input = rows.relation();
     List<Expression> constantKeys =
@@ -201,6 +206,23 @@ final class SelectBinder {
       SubqueryBinder subqueries, Expression filter, List<Expression> expressions) {
     List<Expression> values = expressions.stream().map(subqueries::replaceSubqueries).toList();
     Relation relation = subqueries.getRelation();
+    if (values.stream().noneMatch(RankBinder::hasRank)) {
+      return createSelect(relation, filter, values);
+    }
+    RankBinder ranks = new RankBinder(filterRows(relation, filter), values, terms);
+    List<Expression> rankedValues = values.stream().map(ranks::replaceRanks).toList();
+    return createSelect(ranks.getRelation(), Expressions.TRUE, rankedValues);
+  }
+
+  private Relation filterRows(Relation rows, Expression filter) {
+    return filter.equals(Expressions.TRUE)
+        ? rows
+        : new Relation.Select(
+            rows, terms.openRow(rows.fields()).compileCondition(filter), selectAll(rows).values());
+  }
+
+  private Relation.Select createSelect(
+      Relation relation, Expression filter, List<Expression> values) {
     TermCompiler.Row row = terms.openRow(relation.fields());
     return new Relation.Select(
         relation,
@@ -219,9 +241,7 @@ final class SelectBinder {
     Relation rows = subqueries.getRelation();
     TermCompiler.Row row = terms.openRow(rows.fields());
     return new Relation.Group(
-        filter.equals(Expressions.TRUE)
-            ? rows
-            : new Relation.Select(rows, row.compileCondition(filter), selectAll(rows).values()),
+        filterRows(rows, filter),
         keyValues.stream().map(row::compileValue).toList(),
         calls.stream().map(call -> bindAggregate((Call) call, row, canBeEmpty)).toList());
   }

@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  *       rate; nothing aggregates it before that; and it is none of the {@link SellerTables}.
  * </ul>
  *
- * <p>An aggregate must group by the value that owns its rows, or by the key of their parent. One
- * thread uses it.
+ * <p>An aggregate must group, and a rank partition, by the value that owns its rows, or by the key
+ * of their parent. One thread uses it.
  */
 final class SellerIsolation {
   /**
@@ -57,21 +57,30 @@ final class SellerIsolation {
   private static final Key REFERENCE = new Key(List.of(), List.of(-1));
 
   private final String dimensionName;
-  private final boolean hasSeveralTables;
+
+  /** Whether a row can reach the result through the rows of another value. */
+  private final boolean checksClaims;
+
   private final Supplier<Set<Integer>> sellerTableIds;
   private final Map<Integer, Key> keysByTableId = new HashMap<>();
 
-  private SellerIsolation(String dimensionName, boolean hasSeveralTables, List<Table> tables) {
+  private SellerIsolation(String dimensionName, boolean checksClaims, List<Table> tables) {
     sellerTableIds = Suppliers.memoize(() -> SellerTables.findTableIds(tables, dimensionName));
     this.dimensionName = dimensionName;
-    this.hasSeveralTables = hasSeveralTables;
+    this.checksClaims = checksClaims;
   }
 
   /** {@code tables} are all of the schema. */
   static boolean isIsolating(
       Relation view, String dimensionName, Expression dimension, List<Table> tables) {
-    return new SellerIsolation(dimensionName, view.streamTables().count() > 1, tables)
+    return new SellerIsolation(
+            dimensionName, view.streamTables().count() > 1 || hasRank(view), tables)
         .isDivided(view, new Key(List.of(Set.of(dimension)), List.of()), List.of());
+  }
+
+  private static boolean hasRank(Relation relation) {
+    return relation instanceof Relation.Rank
+        || relation.inputs().stream().anyMatch(SellerIsolation::hasRank);
   }
 
   /** Returns whether the rows with one value of the key depend on no rows that have another. */
@@ -102,6 +111,12 @@ final class SellerIsolation {
                         .toList()),
             List.of());
       }
+      // A row that fails the conditions still counts in the ranks of the others.
+      case Relation.Rank rank ->
+          isDivided(
+              rank.input(),
+              key.transform(set -> set.stream().filter(rank::isFixedByPartition).toList()),
+              List.of());
       case Relation.Join join ->
           join.type() == JoinType.FULL
               ? isDividedFullJoin(join, key)
@@ -237,13 +252,13 @@ final class SellerIsolation {
   private boolean tryAddReference(Relation relation) {
     return relation instanceof Relation.TableRows(Table table, _)
         ? !sellerTableIds.get().contains(table.id()) && tryAddUse(table, REFERENCE)
-        : !(relation instanceof Relation.Group)
+        : !(relation instanceof Relation.Group || relation instanceof Relation.Rank)
             && relation.inputs().stream().allMatch(this::tryAddReference);
   }
 
   private boolean tryAddUse(Table table, Key key) {
     int claimIndex = Column.findIndexInAnyCase(table.columns(), dimensionName);
-    if (hasSeveralTables
+    if (checksClaims
         && claimIndex >= 0
         && !(key.parentIds().isEmpty() && key.values().getFirst().contains(new Slot(claimIndex)))) {
       return false;

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -44,6 +45,7 @@ final class Uniqueness {
         yield IntStream.range(0, keys.size())
             .allMatch(i -> fixed.contains(new Slot(i)) || Expressions.isConstant(keys.get(i)));
       }
+      case Relation.Rank rank -> isUniqueRank(rank, fixed, conditions);
       case Relation.Union union -> isUniqueUnion(union, fixed);
       case Relation.Join join -> {
         JoinGraph graph = new JoinGraph(join);
@@ -92,6 +94,23 @@ final class Uniqueness {
       }
     }
     return fixedMask == mask;
+  }
+
+  private static boolean isUniqueRank(
+      Relation.Rank rank, Set<Expression> fixed, List<Expression> conditions) {
+    Slot rankSlot = new Slot(rank.input().fields().size());
+    if (rank.function() == ViewPlan.RankFunction.ROW_NUMBER
+        && fixed.contains(rankSlot)
+        && rank.partition().stream()
+            .map(key -> key.expression().replace(v -> fixed.contains(v) ? Expressions.ZERO : null))
+            .allMatch(Expressions::isConstant)) {
+      return true;
+    }
+    Predicate<Expression> readsOnlyInput = value -> !value.contains(rankSlot::equals);
+    return isUnique(
+        rank.input(),
+        fixed.stream().filter(readsOnlyInput).toList(),
+        conditions.stream().filter(readsOnlyInput).toList());
   }
 
   private static boolean isUniqueLeftJoin(

@@ -100,6 +100,7 @@ final class UnitLineage {
       case Relation.TableRows _ -> Map.of();
       case Relation.Select select -> findSelectedUnits(select);
       case Relation.Group group -> findGroupedUnits(group);
+      case Relation.Rank rank -> findUnits(rank.input());
       case Relation.Join join -> findJoinedUnits(join);
       case Relation.Union union -> {
         Map<Integer, Unit> units = new HashMap<>();

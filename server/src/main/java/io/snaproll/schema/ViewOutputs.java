@@ -15,7 +15,8 @@ import java.util.stream.Collectors;
 
 /**
  * Classifies the columns of a view by their lineage. A number or a time that depends on an
- * aggregate, with no later GROUP BY, is a measure. Every other column is a dimension. Immutable.
+ * aggregate, with no later GROUP BY, is a measure. Every other column is a dimension, and so is a
+ * rank. Immutable.
  */
 final class ViewOutputs {
   private final Relation relation;
@@ -75,7 +76,7 @@ final class ViewOutputs {
         result.or(inputs.getFirst());
         inputs.getLast().stream().forEach(index -> result.set(offset + index));
       }
-      case Relation.Union _ -> inputs.forEach(result::or);
+      case Relation.Union _, Relation.Rank _ -> inputs.forEach(result::or);
       case Relation.Group group -> {
         int index = 0;
         for (Relation.Term key : group.keys()) {
@@ -123,6 +124,8 @@ final class ViewOutputs {
                 .collect(Collectors.toSet());
         yield rules.size() == 1 ? rules.iterator().next() : Measure.Rule.NONE;
       }
+      case Relation.Rank rank when index < rank.input().fields().size() ->
+          findRule(rank.input(), value);
       case Relation.Join join -> findJoinedRule(join, value);
       default -> Measure.Rule.NONE;
     };

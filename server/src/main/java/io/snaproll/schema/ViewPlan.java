@@ -19,7 +19,7 @@ import java.util.List;
  * <ul>
  *   <li>an addend adds 1 to the error count of its entry, and nothing else; so does the filter of a
  *       flow into the {@link Output}, if the dimensions do not fail;
- *   <li>a column outside the key of a plain arrangement is stored as an error value;
+ *   <li>a column of a plain arrangement that is no key or sort field is stored as an error value;
  *   <li>anything else, and too much text, is an error of every view that has the flow.
  * </ul>
  *
@@ -56,15 +56,21 @@ public record ViewPlan(int version, List<Arrangement> arrangements, Output outpu
    *
    * @param id positive, and never reused in a lake
    * @param stage above that of every arrangement that its flows read; a scan has stage 0
+   * @param sortOrders for the first fields after the key of a plain arrangement. These <em>sort
+   *     fields</em> order the rows by value, also if they are text. No expression may read them.
    */
   public record Arrangement(
       int id,
       int stage,
       int keyColumnCount,
+      List<SortOrder> sortOrders,
       List<Field> fields,
       boolean isGrouped,
       List<Measure> measures,
       List<Flow> flows) {}
+
+  /** The direction of a sort field. */
+  public record SortOrder(boolean descends, boolean nullsFirst) {}
 
   /**
    * The cells of the shards. {@link View} explains the indexes.
@@ -93,6 +99,7 @@ public record ViewPlan(int version, List<Arrangement> arrangements, Output outpu
     @JsonSubTypes.Type(value = Join.class, name = "join"),
     @JsonSubTypes.Type(value = Extreme.class, name = "extreme"),
     @JsonSubTypes.Type(value = Lag.class, name = "lag"),
+    @JsonSubTypes.Type(value = Rank.class, name = "rank"),
   })
   public sealed interface Source {}
 
@@ -148,4 +155,23 @@ public record ViewPlan(int version, List<Arrangement> arrangements, Output outpu
    * distinct row, or NULL. The arrangement is plain, and has one field outside the key.
    */
   public record Lag(int arrangementId) implements Source {}
+
+  /** SQL's functions of these names. */
+  public enum RankFunction {
+    ROW_NUMBER,
+    RANK,
+    DENSE_RANK
+  }
+
+  /**
+   * The rows of a plain arrangement whose rank in their key, by the sort fields, is at most {@code
+   * maxRank}, with that rank as one more column.
+   *
+   * @param maxRowCount a key with more such rows gives only the first ones, and is an error of
+   *     every view that has the operator
+   */
+  public record Rank(int arrangementId, RankFunction function, long maxRank, long maxRowCount)
+      implements Source {
+    public static final long DEFAULT_MAX_ROW_COUNT = 10_000;
+  }
 }

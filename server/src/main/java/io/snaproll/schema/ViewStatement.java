@@ -92,6 +92,7 @@ record ViewStatement(Header header, QuerySyntax query) {
                 .noneMatch(out -> SubqueryBinder.hasSubquery(out.expression()))
             && select.outputs().stream()
                 .anyMatch(output -> output.expression().contains(Expressions::isAggregate))
+            && select.outputs().stream().noneMatch(out -> RankBinder.hasRank(out.expression()))
             && select.outputs().stream().allMatch(output -> isPlain(output.expression()))
         ? catalog.findTable(reference.name())
         : null;

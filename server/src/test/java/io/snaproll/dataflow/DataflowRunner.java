@@ -86,7 +86,8 @@ final class DataflowRunner implements OperatorOutput, RestatementSchedule {
 
   PlanModel.Result getResult(int viewId) {
     return new PlanModel.Result(
-        cellsByViewId.getOrDefault(viewId, Map.of()), countErrors(viewId, ViewError.OVERFLOW));
+        cellsByViewId.getOrDefault(viewId, Map.of()),
+        countErrors(viewId, ViewError.OVERFLOW) + countErrors(viewId, ViewError.RANK_LIMIT));
   }
 
   long countErrors(int viewId, ViewError error) {

@@ -52,9 +52,11 @@ final class PlanGenerator {
   private final List<Input> inputs = new ArrayList<>();
 
   private final long maxRestatedPairCount;
+  private final boolean drawsRanks;
   private int joinCount;
 
-  PlanGenerator(Random random, long maxRestatedPairCount) {
+  PlanGenerator(Random random, long maxRestatedPairCount, boolean drawsRanks) {
+    this.drawsRanks = drawsRanks;
     this.maxRestatedPairCount = maxRestatedPairCount;
     this.random = random;
     for (int id = 0; id < TABLE_COUNT; id++) {
@@ -96,6 +98,9 @@ final class PlanGenerator {
 
   private Relation drawOperator(int stage) {
     List<ColumnType> key = random.nextInt(3) > 0 ? List.of(NUMBER) : drawTypes(random.nextInt(3));
+    if (drawsRanks && random.nextInt(3) > 0) {
+      return drawRank(stage, key);
+    }
     int kind = random.nextInt(7);
     if (kind == 0) {
       Input input = getInput(stage, key, drawTypes(random.nextInt(3)), true, -1);
@@ -134,6 +139,38 @@ final class PlanGenerator {
     return new Relation(join, stage, types, all);
   }
 
+  private Relation drawRank(int stage, List<ColumnType> key) {
+    int sortCount = random.nextInt(3);
+    Input plain = getInput(stage, key, drawTypes(sortCount + random.nextInt(1, 3)), false, -1);
+    Arrangement unsorted = plain.arrangement();
+    Arrangement arrangement =
+        new Arrangement(
+            1_000 + relations.size(),
+            stage,
+            key.size(),
+            IntStream.range(0, sortCount)
+                .mapToObj(_ -> new ViewPlan.SortOrder(random.nextBoolean(), random.nextBoolean()))
+                .toList(),
+            unsorted.fields(),
+            false,
+            List.of(),
+            unsorted.flows());
+    Set<Arrangement> all = new LinkedHashSet<>(plain.all());
+    all.remove(unsorted);
+    all.add(arrangement);
+    List<ColumnType> types = new ArrayList<>(plain.types());
+    // No expression is drawn over a BOOLEAN, and none may read a sort field.
+    Collections.fill(types.subList(key.size(), key.size() + sortCount), ColumnType.BOOLEAN);
+    types.add(NUMBER);
+    Source rank =
+        new ViewPlan.Rank(
+            arrangement.id(),
+            drawElement(List.of(ViewPlan.RankFunction.values())),
+            random.nextBoolean() ? Long.MAX_VALUE : random.nextInt(8),
+            random.nextBoolean() ? 10_000 : random.nextInt(1, 12));
+    return new Relation(rank, stage, types, all);
+  }
+
   /** Often shares an arrangement that has this shape, unless its id is {@code excludedId}. */
   private Input getInput(
       int stage, List<ColumnType> key, List<ColumnType> values, boolean isGrouped, int excludedId) {
@@ -164,7 +201,8 @@ final class PlanGenerator {
     }
     List<Measure> measures = isGrouped && random.nextInt(4) > 0 ? MEASURES : List.of();
     Arrangement arrangement =
-        new Arrangement(125 + inputs.size(), stage, key.size(), fields, isGrouped, measures, flows);
+        new Arrangement(
+            125 + inputs.size(), stage, key.size(), List.of(), fields, isGrouped, measures, flows);
     Set<Arrangement> all = collectArrangements(sources);
     all.add(arrangement);
     measures.forEach(measure -> types.add(measure.type()));

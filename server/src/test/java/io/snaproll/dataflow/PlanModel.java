@@ -77,7 +77,9 @@ final class PlanModel {
   private void computeArrangement(Arrangement arrangement) {
     Map<List<Object>, List<BigInteger>> entries = new HashMap<>();
     int strictCount =
-        arrangement.isGrouped() ? arrangement.fields().size() : arrangement.keyColumnCount();
+        arrangement.isGrouped()
+            ? arrangement.fields().size()
+            : arrangement.keyColumnCount() + arrangement.sortOrders().size();
     arrangement.flows().forEach(flow -> addFlow(flow, false, strictCount, entries));
     Map<List<Object>, Long> rows = new HashMap<>();
     entries.forEach(
@@ -157,9 +159,76 @@ final class PlanModel {
           }
         }
       }
+      case ViewPlan.Rank rank -> addRankedRows(rank, rows);
       case ViewPlan.Join join -> addJoinedRows(join, rows);
     }
     return rows;
+  }
+
+  private void addRankedRows(ViewPlan.Rank rank, Map<List<Object>, Long> rows) {
+    Arrangement arrangement = getArrangement(rank.arrangementId());
+    int keyCount = arrangement.keyColumnCount();
+    Comparator<List<Object>> order = (_, _) -> 0;
+    for (int i = 0; i < arrangement.sortOrders().size(); i++) {
+      int index = keyCount + i;
+      ViewPlan.SortOrder direction = arrangement.sortOrders().get(i);
+      order = order.thenComparing(row -> row.get(index), (a, b) -> compareSorted(a, b, direction));
+    }
+    Comparator<List<Object>> storedOrder = order;
+    for (int i = keyCount + arrangement.sortOrders().size(); i < arrangement.fields().size(); i++) {
+      int index = i;
+      storedOrder = storedOrder.thenComparing(row -> row.get(index), PlanModel::compareStored);
+    }
+    Map<List<Object>, List<List<Object>>> partitions = new HashMap<>();
+    getArrangedRows(rank.arrangementId())
+        .forEach(
+            (row, weight) ->
+                partitions
+                    .computeIfAbsent(row.subList(0, keyCount), _ -> new ArrayList<>())
+                    .addAll(Collections.nCopies(Math.toIntExact(weight), row)));
+    for (List<List<Object>> partition : partitions.values()) {
+      partition.sort(storedOrder);
+      long value = 0;
+      for (int i = 0; i < partition.size(); i++) {
+        boolean isPeer = i > 0 && order.compare(partition.get(i - 1), partition.get(i)) == 0;
+        value =
+            switch (rank.function()) {
+              case ROW_NUMBER -> i + 1;
+              case RANK -> isPeer ? value : i + 1;
+              case DENSE_RANK -> isPeer ? value : value + 1;
+            };
+        if (value <= rank.maxRank() && i < rank.maxRowCount()) {
+          rows.merge(concatenate(partition.get(i), List.of(value)), 1L, Long::sum);
+        }
+        viewErrorCount += value <= rank.maxRank() && i == rank.maxRowCount() ? 1 : 0;
+      }
+    }
+  }
+
+  private static int compareSorted(Object first, Object second, ViewPlan.SortOrder order) {
+    if (first == Special.NULL || second == Special.NULL) {
+      int nullsLast = Boolean.compare(first == Special.NULL, second == Special.NULL);
+      return order.nullsFirst() ? -nullsLast : nullsLast;
+    }
+    int ascending =
+        first instanceof Long number
+            ? number.compareTo((Long) second)
+            : ((String) first).compareTo((String) second);
+    return order.descends() ? -ascending : ascending;
+  }
+
+  /** Stored text is ordered by the encoding of its length, and the UUID, of 36, follows all. */
+  private static int compareStored(Object first, Object second) {
+    return Comparator.comparingInt(value -> List.of(Special.ERROR, Special.NULL).indexOf(value))
+        .thenComparingLong(
+            value ->
+                switch (value) {
+                  case Long number -> number;
+                  case String text -> List.of(5_000, 252, 36).indexOf(text.length());
+                  default -> 0;
+                })
+        .thenComparing(Object::toString)
+        .compare(first, second);
   }
 
   private void addJoinedRows(ViewPlan.Join join, Map<List<Object>, Long> rows) {

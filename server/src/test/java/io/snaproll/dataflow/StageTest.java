@@ -46,19 +46,21 @@ class StageTest {
           1L << 28);
 
   static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("snaproll.dataflow.seeds", 150));
+    return IntStream.range(0, Integer.getInteger("snaproll.dataflow.seeds", 210));
   }
 
   /**
    * A snapshot's changes are shuffled and batches end anywhere, so weights are often negative for a
    * while. The second runner differs in all that may differ between two replicas, and the third in
-   * all that an erasure may change. With odd seeds, the joins have budgets of a few pairs.
+   * all that an erasure may change. With odd seeds, the joins have budgets of a few pairs. The last
+   * seeds draw ranks.
    */
   @ParameterizedTest
   @MethodSource("listSeeds")
   void equalsARecomputeAtEverySnapshot(int seed) throws IOException {
     Random random = new Random(seed * 1_000_003L);
-    ViewPlan[] plans = new PlanGenerator(random, seed % 2 == 0 ? 1 << 20 : 6).drawPlans();
+    ViewPlan[] plans =
+        new PlanGenerator(random, seed % 2 == 0 ? 1 << 20 : 6, seed % 210 >= 150).drawPlans();
     Schema schema = compileSchema(plans);
     int pageBytes = random.nextInt(1, 30);
     int batchBytes = random.nextBoolean() ? 1 : random.nextInt(4_000);
@@ -301,6 +303,7 @@ class StageTest {
         id,
         1,
         1,
+        List.of(),
         List.of(createField("x", ColumnType.BIGINT), createField("id", ColumnType.BIGINT)),
         false,
         List.of(),
@@ -313,6 +316,7 @@ class StageTest {
         id,
         1,
         1,
+        List.of(),
         List.of(createField("x", ColumnType.BIGINT)),
         true,
         List.of(new Measure("count", ColumnType.BIGINT, Measure.Rule.SUM, 0, -1, true)),

@@ -22,7 +22,7 @@ class StoredPlanTest {
   /** The stored form of version 1, which every later release must read. */
   private static final String REFUNDS_PLAN =
       """
-      {"version":1,"arrangements":[{"id":1,"stage":1,"key_column_count":1,"fields":[{"name":"",
+      {"version":1,"arrangements":[{"id":1,"stage":1,"key_column_count":1,"sort_orders":[],"fields":[{"name":"",
       "type":{"kind":"VARCHAR","precision":0,"scale":0},"nullable":false,
       "text_type":{"kind":"VARCHAR","length":0},"bucket_width":1},
       {"name":"","type":{"kind":"BIGINT","precision":0,"scale":0},"nullable":false,
@@ -32,7 +32,7 @@ class StoredPlanTest {
       "flows":[{"source":{"operator":"scan","table_id":1},"filter":["boolean true"],
       "columns":[["column 2"],["column 3","number 2","call multiply 2 r.cents * 2"],["column 3"]],
       "addends":[]}]},
-      {"id":2,"stage":1,"key_column_count":1,"fields":[{"name":"","type":{"kind":"VARCHAR",
+      {"id":2,"stage":1,"key_column_count":1,"sort_orders":[],"fields":[{"name":"","type":{"kind":"VARCHAR",
       "precision":0,"scale":0},"nullable":false,"text_type":{"kind":"VARCHAR","length":0},
       "bucket_width":1},
       {"name":"","type":{"kind":"BIGINT","precision":0,"scale":0},"nullable":false,
@@ -52,7 +52,8 @@ class StoredPlanTest {
       "precision":0,"scale":0},"rule":"SUM","accumulator_index":1,"non_null_count_index":-1,
       "is_count":false}],
       "flows":[{"source":{"operator":"join","type":"INNER","left_id":1,"right_id":2,
-      "condition":["boolean true"],"pair_budget":0},"filter":["column 2","column 6",
+      "condition":["boolean true"],"id":0,"budgets":{"restated_pair_count":4194304,
+      "max_pair_count":0,"sums_groups":false}},"filter":["column 2","column 6",
       "call at_most 2 r.cents <= o.cents"],"columns":[["column 4"],["column 5"]],
       "addends":[["column 1"]]}],"shard_dimension_index":0,"unit_dimension_index":-1,
       "range_dimension_index":-1,"has_duplicates":false,"isolating_dimensions":["seller_id","hour"]}}

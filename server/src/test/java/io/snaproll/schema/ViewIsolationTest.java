@@ -40,6 +40,13 @@ class ViewIsolationTest {
           true  | orders o JOIN daily d USING (seller_id)
           true  | (SELECT seller_id FROM daily UNION ALL SELECT seller_id FROM orders) o
           true  | (SELECT seller_id FROM daily FULL JOIN orders USING (seller_id)) o
+          true  | (SELECT seller_id, RANK() OVER (PARTITION BY currency, seller_id ORDER BY cents) k FROM orders) o WHERE k < 3
+          true  | orders o JOIN (SELECT order_id, RANK() OVER (PARTITION BY order_id ORDER BY cents) k FROM refunds) r USING (order_id) WHERE k = 1
+          false | (SELECT seller_id, RANK() OVER (ORDER BY seller_id) k FROM orders) o WHERE k < 3
+          false | (SELECT seller_id, RANK() OVER (PARTITION BY currency ORDER BY cents) k FROM orders) o WHERE k < 3
+          false | (SELECT seller_id, cents, RANK() OVER (PARTITION BY seller_id % 2 ORDER BY cents) k FROM orders) o WHERE k < 3
+          false | (SELECT seller_id, cents, RANK() OVER (PARTITION BY cents ORDER BY email) k FROM orders) o WHERE k < 3 AND cents = seller_id
+          false | orders o JOIN (SELECT order_id, RANK() OVER (ORDER BY cents) k FROM refunds) r USING (order_id) WHERE k = 1
           false | orders p, refunds r JOIN orders o USING (order_id) WHERE p.order_id = o.parent_id
           false | orders o JOIN orders p ON p.order_id = o.parent_id
           false | orders o JOIN orders c ON c.parent_id = o.order_id

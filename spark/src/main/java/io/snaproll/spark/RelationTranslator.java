@@ -20,6 +20,7 @@ import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.Formula;
 import io.snaproll.schema.Relation;
 import io.snaproll.schema.Relation.Aggregate;
+import io.snaproll.schema.Relation.SortKey;
 import io.snaproll.schema.Relation.Term;
 import io.snaproll.schema.Table;
 import java.math.BigDecimal;
@@ -40,6 +41,9 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF2;
+import org.apache.spark.sql.expressions.Window;
+import org.apache.spark.sql.expressions.WindowSpec;
+import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.DecimalType;
@@ -88,6 +92,7 @@ final class RelationTranslator {
       case Relation.Select select -> translateSelect(select, indexes);
       case Relation.Join join -> translateJoin(join, indexes);
       case Relation.Group group -> translateGroup(group, indexes);
+      case Relation.Rank rank -> translateRank(rank, indexes);
       case Relation.Union union ->
           union.inputs().stream()
               .map(input -> translateRows(input, indexes))
@@ -163,6 +168,42 @@ final class RelationTranslator {
         values.groupBy(keys).agg(count(lit(1)), aggregates),
         indexes,
         RelationTranslator::getColumn);
+  }
+
+  /** Spark requires an order, so the first is a constant. */
+  private Dataset<Row> translateRank(Relation.Rank rank, Collection<Integer> indexes) {
+    int inputCount = rank.input().columns().size();
+    SortedSet<Integer> readIndexes =
+        listReadIndexes(
+            Stream.concat(rank.partition().stream(), rank.order().stream().map(SortKey::term)));
+    readIndexes.addAll(indexes);
+    Dataset<Row> input = translateRows(rank.input(), readIndexes.headSet(inputCount));
+    WindowSpec window =
+        Window.partitionBy(
+                rank.partition().stream()
+                    .map(term -> translateTerm(term, input.schema()))
+                    .toArray(Column[]::new))
+            .orderBy(
+                Stream.concat(
+                        Stream.of(lit(true)),
+                        rank.order().stream().map(key -> translateSortKey(key, input.schema())))
+                    .toArray(Column[]::new));
+    Column function =
+        switch (rank.function()) {
+          case ROW_NUMBER -> functions.row_number();
+          case RANK -> functions.rank();
+          case DENSE_RANK -> functions.dense_rank();
+        };
+    return selectColumns(
+        input, indexes, i -> i < inputCount ? getColumn(i) : function.over(window).cast(LongType));
+  }
+
+  private Column translateSortKey(SortKey key, StructType input) {
+    Column value = translateTerm(key.term(), input);
+    if (key.order().descends()) {
+      return key.order().nullsFirst() ? value.desc_nulls_first() : value.desc_nulls_last();
+    }
+    return key.order().nullsFirst() ? value.asc_nulls_first() : value.asc_nulls_last();
   }
 
   private static Column translateAggregate(Aggregate aggregate, Column value, boolean isWide) {

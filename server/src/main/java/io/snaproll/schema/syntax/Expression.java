@@ -143,7 +143,7 @@ public sealed interface Expression {
       case CASE -> call.operands.getLast().findDefaultName(columnNamer);
       case COUNT_DISTINCT -> "count";
       case AT_TIME_ZONE -> "timezone";
-      case EXTRACT, EXISTS -> call.operator.getFunctionName();
+      case EXTRACT, EXISTS, ROW_NUMBER, RANK, DENSE_RANK -> call.operator.getFunctionName();
       case STRPOS -> Ascii.toLowerCase(call.source.charAt(0)) == 'p' ? "position" : "strpos";
       default -> call.operator.isFunction() ? call.operator.getFunctionName() : null;
     };

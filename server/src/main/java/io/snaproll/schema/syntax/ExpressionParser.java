@@ -40,6 +40,11 @@ public final class ExpressionParser {
       Map.of("+", Operator.ADD, "-", Operator.SUBTRACT);
   private static final Map<String, Operator> MULTIPLICATIONS =
       Map.of("*", Operator.MULTIPLY, "/", Operator.DIVIDE, "%", Operator.MODULO);
+  private static final Map<String, Operator> RANKS =
+      Map.of(
+          "row_number", Operator.ROW_NUMBER,
+          "rank", Operator.RANK,
+          "dense_rank", Operator.DENSE_RANK);
   private static final Set<String> INTERVAL_UNITS =
       TokenReader.splitWords("year month day hour minute second");
 
@@ -61,7 +66,9 @@ public final class ExpressionParser {
     this.maxNodeCount = maxNodeCount;
   }
 
-  /** From now on it accepts subqueries, which {@code parser} reads inside their parentheses. */
+  /**
+   * From now on it accepts ranks, and subqueries, which {@code parser} reads in their parentheses.
+   */
   public void allowSubqueries(Supplier<Expression.Subquery.Query> parser) {
     queryParser = parser;
   }
@@ -374,7 +381,44 @@ public final class ExpressionParser {
     return createCall(first, operator, operands);
   }
 
+  private Call parseRank(Token first, Operator function) {
+    tokens.read();
+    for (String text : List.of("(", ")", "over")) {
+      tokens.expect(text);
+    }
+    if (!tokens.accept("(")) {
+      throw tokens.createError("the window in parentheses; a named window is not supported");
+    }
+    List<Expression> operands = new ArrayList<>();
+    if (tokens.acceptAll("partition", "by")) {
+      operands.addAll(tokens.readList(this::parseExpression));
+    }
+    if (tokens.acceptAll("order", "by")) {
+      operands.addAll(tokens.readList(this::parseSortKey));
+    }
+    tokens.expect(")");
+    return createCall(first, function, operands);
+  }
+
+  private Expression parseSortKey() {
+    Token first = tokens.peek();
+    Expression value = parseExpression();
+    boolean descends = !tokens.accept("asc") && tokens.accept("desc");
+    boolean nullsFirst =
+        tokens.acceptAll("nulls", "first") || (!tokens.acceptAll("nulls", "last") && descends);
+    return createCall(
+        first,
+        Operator.SORT_KEY,
+        value,
+        new BooleanLiteral(descends),
+        new BooleanLiteral(nullsFirst));
+  }
+
   private Expression parseFunction(Token first) {
+    Operator rank = queryParser == null ? null : RANKS.get(first.text());
+    if (rank != null) {
+      return parseRank(first, rank);
+    }
     Expression keywordCall = parseKeywordFunction(first);
     if (keywordCall != null) {
       return keywordCall;

@@ -50,6 +50,12 @@ public enum Operator {
   EXTRACT,
   /** Text without its trailing spaces. Only a plan has it. */
   TRIM_PADDING,
+  /** A value of a window's ORDER BY, whether it descends, and whether NULL comes first. */
+  SORT_KEY,
+  /** The values of PARTITION BY, and then a {@link #SORT_KEY} for each of ORDER BY. */
+  ROW_NUMBER,
+  RANK,
+  DENSE_RANK,
   COUNT(0, 1),
   SUM(1, 1),
   AVG(1, 1),
@@ -112,6 +118,10 @@ public enum Operator {
   /** Returns whether the result is a BOOLEAN, whatever the operands. */
   public boolean isCondition() {
     return compareTo(ILIKE) <= 0;
+  }
+
+  public boolean isRank() {
+    return this == ROW_NUMBER || this == RANK || this == DENSE_RANK;
   }
 
   public boolean isFunction() {

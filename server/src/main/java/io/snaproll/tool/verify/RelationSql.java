@@ -90,6 +90,7 @@ final class RelationSql {
       case Relation.Select select -> formatSelect(select, indexes, conditions);
       case Relation.Join join -> formatJoin(join, indexes, conditions);
       case Relation.Group group -> addStage(formatGroup(group, indexes));
+      case Relation.Rank rank -> addStage(formatRank(rank, indexes));
       case Relation.Union union ->
           union.inputs().stream()
               .map(input -> "(" + formatRows(input, indexes, conditions) + ")")
@@ -177,9 +178,29 @@ final class RelationSql {
             keyCount == 0 ? "()" : joinList(keyIndexes, i -> "_values.c" + i));
   }
 
+  private String formatRank(Relation.Rank rank, Collection<Integer> indexes) {
+    Input input = new Input("_input", rank.input());
+    FormulaSql formulas = new FormulaSql(input::formatColumn);
+    StringJoiner partition = new StringJoiner(", ", "PARTITION BY ", " ").setEmptyValue("");
+    rank.partition().forEach(term -> partition.add(formatValue(formulas, term)));
+    StringJoiner order = new StringJoiner(", ", "ORDER BY ", "").setEmptyValue("");
+    for (Relation.SortKey key : rank.order()) {
+      order.add(
+          formatValue(formulas, key.term())
+              + (key.order().descends() ? " DESC" : " ASC")
+              + (key.order().nullsFirst() ? " NULLS FIRST" : " NULLS LAST"));
+    }
+    String window = "%s() OVER (%s%s)".formatted(rank.function(), partition, order);
+    int inputCount = rank.input().columns().size();
+    String outputs = formatOutputs(indexes, i -> i < inputCount ? input.formatColumn(i) : window);
+    String rows = hasJoin(rank.input()) ? addStage(input.formatFilteredQuery()) : null;
+    return "SELECT %s FROM %s"
+        .formatted(outputs, rows == null ? input.formatItem() : "(" + rows + ") AS _input");
+  }
+
   private static boolean hasJoin(Relation relation) {
     return relation instanceof Relation.Join
-        || (!(relation instanceof Relation.Group)
+        || (!(relation instanceof Relation.Group || relation instanceof Relation.Rank)
             && relation.inputs().stream().anyMatch(RelationSql::hasJoin));
   }
 
