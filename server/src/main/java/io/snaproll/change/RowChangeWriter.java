@@ -6,12 +6,13 @@ import io.snaproll.common.ByteWriter;
 import io.snaproll.common.UuidText;
 import io.snaproll.schema.Arrangement;
 import io.snaproll.schema.Contribution;
+import io.snaproll.schema.ViewPlan.Distribution;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 
 /**
- * Routes the changes of arrangements to operator buckets by the hash of their keys, and encodes
+ * Routes the changes of arrangements to operator buckets by their {@link Distribution}, and encodes
  * them as {@link Changes} describes. The output depends on the sequence of calls alone. One thread
  * owns it.
  */
@@ -43,7 +44,7 @@ public final class RowChangeWriter {
     this.partitionCount = partitionCount;
   }
 
-  /** Returns the size of the row in bytes. */
+  /** Returns the size of the row's copies in bytes. */
   public int append(Arrangement target, Contribution row, long weight) {
     key.clear();
     key.writeUnsigned(target.id());
@@ -60,13 +61,32 @@ public final class RowChangeWriter {
     }
     long keyHash = KEY_HASHER.hashBytesToLong(key.array(), idBytes, key.size() - idBytes);
     int partition = (int) Math.unsignedMultiplyHigh(keyHash, partitionCount);
+    Accumulators sums = sumsByCount.computeIfAbsent(target.accumulatorCount(), Accumulators::new);
+    sums.setProducts(row.accumulators(), weight);
+    int rangeLength = Math.min(Distribution.RANGE_LENGTH, partitionCount);
+    return switch (target.distribution()) {
+      case BY_KEY -> appendCopy(target, partition, sums);
+      case SPREAD -> {
+        long valuesHash = KEY_HASHER.hashBytesToLong(values.array(), 0, values.size());
+        int offset = (int) Math.unsignedMultiplyHigh(valuesHash, rangeLength);
+        yield appendCopy(target, (partition + offset) % partitionCount, sums);
+      }
+      case REPLICATED -> {
+        int copyBytes = 0;
+        for (int offset = 0; offset < rangeLength; offset++) {
+          copyBytes += appendCopy(target, (partition + offset) % partitionCount, sums);
+        }
+        yield copyBytes;
+      }
+    };
+  }
+
+  private int appendCopy(Arrangement target, int partition, Accumulators sums) {
     ByteWriter record =
         recordsByDestinationId.computeIfAbsent(
             shardCount + (target.stage() - 1) * partitionCount + partition, this::beginRecord);
     int previousSize = record.size();
     writeField(key, record);
-    Accumulators sums = sumsByCount.computeIfAbsent(target.accumulatorCount(), Accumulators::new);
-    sums.setProducts(row.accumulators(), weight);
     sums.writeRow(values.array(), 0, values.size(), record);
     sizeBytes += record.size() - previousSize;
     return record.size() - previousSize;

@@ -16,7 +16,8 @@ public record Arrangement(
     List<Column> fields,
     boolean isGrouped,
     List<Measure> measures,
-    int accumulatorCount) {
+    int accumulatorCount,
+    ViewPlan.Distribution distribution) {
   /** Returns the index of the first field that is neither a key nor a sort field. */
   public int getValueIndex() {
     return keyColumnCount + sortOrders.size();

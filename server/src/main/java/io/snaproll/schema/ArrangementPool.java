@@ -3,6 +3,7 @@ package io.snaproll.schema;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.snaproll.schema.ViewPlan.Distribution;
 import io.snaproll.schema.ViewPlan.Field;
 import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Call;
@@ -57,7 +58,32 @@ final class ArrangementPool {
       List<Field> fields,
       boolean isGrouped,
       List<Measure> measures,
-      List<Branch> branches) {}
+      List<Branch> branches,
+      Distribution distribution) {
+    Draft(
+        int keyColumnCount,
+        List<ViewPlan.SortOrder> sortOrders,
+        int fixedCount,
+        List<Field> fields,
+        boolean isGrouped,
+        List<Measure> measures,
+        List<Branch> branches) {
+      this(
+          keyColumnCount,
+          sortOrders,
+          fixedCount,
+          fields,
+          isGrouped,
+          measures,
+          branches,
+          Distribution.BY_KEY);
+    }
+
+    Draft withDistribution(Distribution other) {
+      return new Draft(
+          keyColumnCount, sortOrders, fixedCount, fields, isGrouped, measures, branches, other);
+    }
+  }
 
   /**
    * @param columnIndexes the index in the arrangement of each field of the draft
@@ -282,7 +308,8 @@ final class ArrangementPool {
             .toList(),
         draft.isGrouped(),
         draft.measures(),
-        resolveFlows(flows, arrangements));
+        resolveFlows(flows, arrangements),
+        draft.distribution());
   }
 
   private Stream<Entry> streamInputs(ViewPlan.Source source) {
@@ -314,7 +341,8 @@ final class ArrangementPool {
                         branch.source(),
                         hasGuard ? List.of() : branch.filters(),
                         draft.isGrouped() ? branch.values() : branch.values().subList(0, count)))
-            .toList());
+            .toList(),
+        draft.distribution());
   }
 
   static boolean canOverflow(Expression expression) {

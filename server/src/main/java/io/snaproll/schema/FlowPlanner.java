@@ -5,7 +5,6 @@ import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Slot;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -16,10 +15,10 @@ import java.util.stream.IntStream;
 final class FlowPlanner {
   final ArrangementPool pool;
   final TermCompiler terms;
-  final long restatementBudget;
+  final JoinOptions joinOptions;
 
-  FlowPlanner(ArrangementPool pool, TermCompiler terms, Map<String, String> viewOptions) {
-    restatementBudget = ViewStatement.resolveRestatementBudget(viewOptions);
+  FlowPlanner(ArrangementPool pool, TermCompiler terms, JoinOptions joinOptions) {
+    this.joinOptions = joinOptions;
     this.pool = pool;
     this.terms = terms;
   }

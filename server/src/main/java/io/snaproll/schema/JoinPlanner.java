@@ -3,6 +3,7 @@ package io.snaproll.schema;
 import io.snaproll.schema.ArrangementPool.Draft;
 import io.snaproll.schema.ArrangementPool.Placement;
 import io.snaproll.schema.Relation.Term;
+import io.snaproll.schema.ViewPlan.Distribution;
 import io.snaproll.schema.ViewPlan.Field;
 import io.snaproll.schema.ViewPlan.JoinType;
 import io.snaproll.schema.syntax.Expression;
@@ -102,6 +103,13 @@ final class JoinPlanner {
         Stream.of(values, outputFilters, residualConditions).flatMap(List::stream).toList();
     Draft leftDraft = left.createDraft(readers);
     Draft rightDraft = right.createDraft(readers);
+    if (right.tryReplicate(rightDraft, left)) {
+      leftDraft = leftDraft.withDistribution(Distribution.SPREAD);
+      rightDraft = rightDraft.withDistribution(Distribution.REPLICATED);
+    } else if (left.tryReplicate(leftDraft, right)) {
+      leftDraft = leftDraft.withDistribution(Distribution.REPLICATED);
+      rightDraft = rightDraft.withDistribution(Distribution.SPREAD);
+    }
     ArrangementPool pool = planner.pool;
     int stage = Math.max(pool.findMinStage(leftDraft), pool.findMinStage(rightDraft));
     Placement leftPlacement = pool.addDraft(leftDraft, stage, 0, left.acceptsGuard());
@@ -160,7 +168,9 @@ final class JoinPlanner {
     boolean isRightUnique = right.isUnique();
     if (isLeftUnique != isRightUnique) {
       return new ViewPlan.Budgets(
-          planner.restatementBudget, 0, hasGroups(isLeftUnique ? join.left() : join.right()));
+          planner.joinOptions.restatementBudget,
+          0,
+          hasGroups(isLeftUnique ? join.left() : join.right()));
     }
     if (!isLeftUnique && left.keys.isEmpty()) {
       throw new SchemaException(
@@ -168,7 +178,7 @@ final class JoinPlanner {
               + " of its two sides");
     }
     return new ViewPlan.Budgets(
-        planner.restatementBudget,
+        planner.joinOptions.restatementBudget,
         isLeftUnique ? 0 : ViewPlan.Budgets.DEFAULT_MAX_PAIR_COUNT,
         !isLeftUnique);
   }
@@ -244,6 +254,18 @@ final class JoinPlanner {
 
     boolean isUnique() {
       return Uniqueness.isUnique(relation, exactKeys, filters);
+    }
+
+    /** No bucket would know that a replicated row has no match, so it must not be padded. */
+    boolean tryReplicate(Draft draft, Side other) {
+      if (other.isPadded || draft.isGrouped()) {
+        return false;
+      }
+      boolean isLookup = isUnique() && !other.isUnique();
+      return (isLookup && keys.isEmpty())
+          || (FlatSelect.flatten(relation).base() instanceof Relation.TableRows(Table table, _)
+              && planner.joinOptions.tryReplicateTable(
+                  table, draft.fields().subList(0, keys.size()), isLookup));
     }
 
     /**

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.snaproll.schema.ViewPlan.Distribution;
 import io.snaproll.schema.ViewPlan.Field;
 import io.snaproll.schema.ViewPlan.JoinType;
 import io.snaproll.schema.syntax.Expression;
@@ -96,7 +97,8 @@ final class PlanBinder {
             toColumns(plan.fields()),
             plan.isGrouped(),
             plan.measures(),
-            plan.isGrouped() ? addendCount + 2 : 1);
+            plan.isGrouped() ? addendCount + 2 : 1,
+            plan.distribution());
     var _ = bindFlows(plan.flows(), plan.fields(), arrangement);
     List<Field> columns = new ArrayList<>(plan.fields());
     for (Measure measure : plan.measures()) {
@@ -228,6 +230,17 @@ final class PlanBinder {
             && left.arrangement().stage() == right.arrangement().stage()
             && left.arrangement().keyColumnCount() == right.arrangement().keyColumnCount(),
         "%s needs two arrangements of one stage with equal keys",
+        join);
+    Distribution leftDistribution = left.arrangement().distribution();
+    checkArgument(
+        switch (right.arrangement().distribution()) {
+          case BY_KEY -> leftDistribution == Distribution.BY_KEY;
+          case SPREAD ->
+              leftDistribution == Distribution.REPLICATED && join.type() == JoinType.INNER;
+          case REPLICATED ->
+              leftDistribution == Distribution.SPREAD && join.type() != JoinType.FULL;
+        },
+        "the distributions of the arrangements do not fit %s",
         join);
     List<Field> columns = new ArrayList<>();
     left.columns().forEach(c -> columns.add(join.type() == JoinType.FULL ? makeNullable(c) : c));

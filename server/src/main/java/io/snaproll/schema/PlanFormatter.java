@@ -49,11 +49,14 @@ final class PlanFormatter {
     PlanFormatter formatter = new PlanFormatter(tables);
     for (ViewPlan.Arrangement arrangement : plan.arrangements()) {
       formatter.lines.add(
-          "%s %d, stage %d"
+          "%s %d, stage %d%s"
                   .formatted(
                       arrangement.isGrouped() ? "Groups" : "Rows",
                       arrangement.id(),
-                      arrangement.stage())
+                      arrangement.stage(),
+                      arrangement.distribution() == ViewPlan.Distribution.BY_KEY
+                          ? ""
+                          : ", " + Ascii.toLowerCase(arrangement.distribution().name()))
               + notes.describeArrangement(arrangement.id(), arrangement.stage()));
       arrangement
           .flows()

@@ -40,7 +40,11 @@ final class ViewCompiler {
     ViewStatement.validateNames(names, outputs.outputNames, false);
     validateGroups();
     Map<String, String> options = statement.header().options();
-    var _ = ViewStatement.resolveRestatementBudget(options);
+    for (String name : List.of(JoinOptions.BUDGET_OPTION, JoinOptions.REPLICATED_OPTION)) {
+      if (options.containsKey(name)) {
+        throw new SchemaException("option " + name + " needs a view with a join");
+      }
+    }
     shardDimensionIndex =
         Math.max(0, ViewStatement.resolveOption(options, ViewStatement.SHARD_OPTION, names));
     unitDimensionIndex = ViewStatement.resolveOption(options, ViewStatement.UNIT_OPTION, names);

@@ -67,7 +67,25 @@ public record ViewPlan(int version, List<Arrangement> arrangements, Output outpu
       List<Field> fields,
       boolean isGrouped,
       List<Measure> measures,
-      List<Flow> flows) {}
+      List<Flow> flows,
+      Distribution distribution) {}
+
+  /**
+   * Which buckets store a row. The <em>range</em> of a key is the bucket that its hash selects and
+   * the next ones, {@link #RANGE_LENGTH} in all or as many as exist. Only a join of a {@link
+   * #SPREAD} and a {@link #REPLICATED} arrangement reads either, and it pads no replicated row.
+   */
+  public enum Distribution {
+    /** The first of the range. */
+    BY_KEY,
+    /** The one of the range that the hash of the other fields selects. */
+    SPREAD,
+    /** All of the range. */
+    REPLICATED;
+
+    /** Bounds the copies of a table that is larger than the planner assumed. */
+    public static final int RANGE_LENGTH = 8;
+  }
 
   /** The direction of a sort field. */
   public record SortOrder(boolean descends, boolean nullsFirst) {}

@@ -44,7 +44,11 @@ final class ViewPlanner {
   /** Returns the output that {@link ArrangementPool#createPlan} completes. */
   static ViewPlan.Output planView(
       ViewDeclaration view, List<Table> tables, ArrangementPool pool, TermCompiler terms) {
-    return new ViewPlanner(view, new FlowPlanner(pool, terms, view.options())).planOutput(tables);
+    JoinOptions options = new JoinOptions(view);
+    ViewPlan.Output output =
+        new ViewPlanner(view, new FlowPlanner(pool, terms, options)).planOutput(tables);
+    options.checkReplicatedTables();
+    return output;
   }
 
   private ViewPlan.Output planOutput(List<Table> tables) {

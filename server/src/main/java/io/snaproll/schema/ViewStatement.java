@@ -2,7 +2,6 @@ package io.snaproll.schema;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
-import com.google.common.primitives.Ints;
 import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Call;
 import io.snaproll.schema.syntax.Expression.Name;
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 record ViewStatement(Header header, QuerySyntax query) {
   static final String SHARD_OPTION = "shard_column";
   static final String UNIT_OPTION = "unit_column";
-  private static final String BUDGET_OPTION = "restatement_budget";
 
   /** A dimension is filtered by a query parameter of its own name, so these names are taken. */
   private static final Set<String> QUERY_PARAMETERS =
@@ -27,7 +25,9 @@ record ViewStatement(Header header, QuerySyntax query) {
   /** The options, and the query as written, without comments. */
   record Header(Map<String, String> options, String sql) {
     static Header parse(DdlReader reader) {
-      Map<String, String> options = reader.readOptions(SHARD_OPTION, UNIT_OPTION, BUDGET_OPTION);
+      Map<String, String> options =
+          reader.readOptions(
+              SHARD_OPTION, UNIT_OPTION, JoinOptions.BUDGET_OPTION, JoinOptions.REPLICATED_OPTION);
       reader.tokens.expect("as");
       return new Header(options, reader.tokens.getRemainingSql());
     }
@@ -49,20 +49,6 @@ record ViewStatement(Header header, QuerySyntax query) {
           "%s = %s does not name a dimension of the view".formatted(name, ValueText.quote(value)));
     }
     return index;
-  }
-
-  static long resolveRestatementBudget(Map<String, String> options) {
-    String value = options.get(BUDGET_OPTION);
-    if (value == null) {
-      return ViewPlan.Budgets.DEFAULT_RESTATED_PAIR_COUNT;
-    }
-    Integer pairCount = Ints.tryParse(value);
-    if (pairCount == null || pairCount < 1) {
-      throw new SchemaException(
-          "%s = %s must be an integer from 1 to %d"
-              .formatted(BUDGET_OPTION, ValueText.quote(value), Integer.MAX_VALUE));
-    }
-    return pairCount;
   }
 
   /** Only a view with a plan takes the parameter {@code measures}. */

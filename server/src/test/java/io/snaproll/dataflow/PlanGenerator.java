@@ -9,6 +9,7 @@ import io.snaproll.schema.Measure.Rule;
 import io.snaproll.schema.Scalar;
 import io.snaproll.schema.ViewPlan;
 import io.snaproll.schema.ViewPlan.Arrangement;
+import io.snaproll.schema.ViewPlan.Distribution;
 import io.snaproll.schema.ViewPlan.Field;
 import io.snaproll.schema.ViewPlan.Flow;
 import io.snaproll.schema.ViewPlan.JoinType;
@@ -103,12 +104,13 @@ final class PlanGenerator {
     }
     int kind = random.nextInt(7);
     if (kind == 0) {
-      Input input = getInput(stage, key, drawTypes(random.nextInt(3)), true, -1);
+      Input input =
+          getInput(stage, key, drawTypes(random.nextInt(3)), true, -1, Distribution.BY_KEY);
       return new Relation(
           new ViewPlan.Read(input.arrangement().id()), stage, input.types(), input.all());
     }
     if (kind <= 2) {
-      Input input = getInput(stage, key, List.of(NUMBER), false, -1);
+      Input input = getInput(stage, key, List.of(NUMBER), false, -1, Distribution.BY_KEY);
       int id = input.arrangement().id();
       List<ColumnType> types = new ArrayList<>(input.types());
       if (kind == 1 && !input.arrangement().fields().getLast().nullable()) {
@@ -118,16 +120,32 @@ final class PlanGenerator {
       types.add(NUMBER);
       return new Relation(new ViewPlan.Lag(id), stage, types, input.all());
     }
-    Input left = getInput(stage, key, drawTypes(random.nextInt(3)), random.nextInt(3) == 0, -1);
+    JoinType type = drawElement(List.of(JoinType.values()));
+    boolean isSpread = type != JoinType.FULL && random.nextInt(3) == 0;
+    Input left =
+        getInput(
+            stage,
+            key,
+            drawTypes(random.nextInt(3)),
+            random.nextInt(3) == 0,
+            -1,
+            isSpread ? Distribution.SPREAD : Distribution.BY_KEY);
     int leftId = left.arrangement().id();
-    Input right = getInput(stage, key, drawTypes(random.nextInt(3)), random.nextBoolean(), leftId);
+    Input right =
+        getInput(
+            stage,
+            key,
+            drawTypes(random.nextInt(3)),
+            random.nextBoolean(),
+            leftId,
+            isSpread ? Distribution.REPLICATED : Distribution.BY_KEY);
     List<ColumnType> types = new ArrayList<>(left.types());
     types.addAll(right.types());
     Set<Arrangement> all = new LinkedHashSet<>(left.all());
     all.addAll(right.all());
     Source join =
         new ViewPlan.Join(
-            drawElement(List.of(JoinType.values())),
+            type,
             leftId,
             right.arrangement().id(),
             drawCondition(types, true),
@@ -141,7 +159,14 @@ final class PlanGenerator {
 
   private Relation drawRank(int stage, List<ColumnType> key) {
     int sortCount = random.nextInt(3);
-    Input plain = getInput(stage, key, drawTypes(sortCount + random.nextInt(1, 3)), false, -1);
+    Input plain =
+        getInput(
+            stage,
+            key,
+            drawTypes(sortCount + random.nextInt(1, 3)),
+            false,
+            -1,
+            Distribution.BY_KEY);
     Arrangement unsorted = plain.arrangement();
     Arrangement arrangement =
         new Arrangement(
@@ -154,7 +179,8 @@ final class PlanGenerator {
             unsorted.fields(),
             false,
             List.of(),
-            unsorted.flows());
+            unsorted.flows(),
+            Distribution.BY_KEY);
     Set<Arrangement> all = new LinkedHashSet<>(plain.all());
     all.remove(unsorted);
     all.add(arrangement);
@@ -173,13 +199,19 @@ final class PlanGenerator {
 
   /** Often shares an arrangement that has this shape, unless its id is {@code excludedId}. */
   private Input getInput(
-      int stage, List<ColumnType> key, List<ColumnType> values, boolean isGrouped, int excludedId) {
+      int stage,
+      List<ColumnType> key,
+      List<ColumnType> values,
+      boolean isGrouped,
+      int excludedId,
+      Distribution distribution) {
     List<ColumnType> types = new ArrayList<>(key);
     types.addAll(values);
     for (Input input : inputs) {
       Arrangement other = input.arrangement();
       if (other.stage() == stage
           && other.id() != excludedId
+          && other.distribution() == distribution
           && other.isGrouped() == isGrouped
           && other.keyColumnCount() == key.size()
           && other.fields().stream().map(Field::type).toList().equals(types)
@@ -202,7 +234,15 @@ final class PlanGenerator {
     List<Measure> measures = isGrouped && random.nextInt(4) > 0 ? MEASURES : List.of();
     Arrangement arrangement =
         new Arrangement(
-            125 + inputs.size(), stage, key.size(), List.of(), fields, isGrouped, measures, flows);
+            125 + inputs.size(),
+            stage,
+            key.size(),
+            List.of(),
+            fields,
+            isGrouped,
+            measures,
+            flows,
+            distribution);
     Set<Arrangement> all = collectArrangements(sources);
     all.add(arrangement);
     measures.forEach(measure -> types.add(measure.type()));

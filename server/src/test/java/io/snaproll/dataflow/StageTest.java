@@ -307,7 +307,8 @@ class StageTest {
         List.of(createField("x", ColumnType.BIGINT), createField("id", ColumnType.BIGINT)),
         false,
         List.of(),
-        List.of(createFlow(new ViewPlan.Scan(tableId), "c2", "c0")));
+        List.of(createFlow(new ViewPlan.Scan(tableId), "c2", "c0")),
+        ViewPlan.Distribution.BY_KEY);
   }
 
   /** Has the count of a table's rows, under the key x. */
@@ -320,7 +321,8 @@ class StageTest {
         List.of(createField("x", ColumnType.BIGINT)),
         true,
         List.of(new Measure("count", ColumnType.BIGINT, Measure.Rule.SUM, 0, -1, true)),
-        List.of(createFlow(new ViewPlan.Scan(tableId), "c2")));
+        List.of(createFlow(new ViewPlan.Scan(tableId), "c2")),
+        ViewPlan.Distribution.BY_KEY);
   }
 
   private static ViewPlan createPlan(

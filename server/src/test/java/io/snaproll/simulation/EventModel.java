@@ -130,7 +130,7 @@ final class EventModel {
   static SchemaDefinition drawDefinition(Scheduler scheduler, int restatementBudget) {
     String tables = formatTableDdl("orders") + formatTableDdl("refunds");
     return SchemaDefinition.capture(
-        ViewModel.setBudget(
+        ViewModel.setJoinOptions(
             tables.replaceAll("CREATE MATERIALIZED[^;]*;", "")
                 + ViewModel.draw(scheduler, "orders_daily", 0, 0, false).formatDdl()
                 + ViewModel.draw(scheduler, "refunds_daily", 1, 0, true).formatDdl(),

@@ -144,7 +144,10 @@ final class SchemaClients {
     int tableId = scheduler.random().nextInt(EventModel.VIEW_NAMES.size());
     String name = EventModel.VIEW_NAMES.get(tableId);
     return drawsJoins && scheduler.drawChance(0.7)
-        ? formatReplacement(ViewModel.draw(scheduler, name, tableId, 0, tableId > 0).formatDdl())
+        ? formatReplacement(
+            ViewModel.setJoinOptions(
+                ViewModel.draw(scheduler, name, tableId, 0, tableId > 0).formatDdl(),
+                restatementBudget))
         : "REFRESH MATERIALIZED VIEW " + name;
   }
 
@@ -166,14 +169,19 @@ final class SchemaClients {
         drawsJoins
             ? ViewModel.draw(scheduler, name, table.id(), bonusFactor, true)
             : new ViewModel(name, table.id(), bonusFactor);
-    String ddl = ViewModel.setBudget(view.formatDdl(), restatementBudget);
+    String ddl = ViewModel.setJoinOptions(view.formatDdl(), restatementBudget);
     // No question groups by email, so the answers stay the same.
     return hasEmail && scheduler.drawChance(0.5) && view.allowsDimension()
         ? ddl.replace("day, COUNT", "day, t0.email, COUNT").replace("BY 1, 2", "BY 1, 2, 3")
         : ddl;
   }
 
+  /** A replacement keeps its name although the backfill of the view that it replaces has failed. */
   private static String formatDrop(Schema base, String viewName) {
-    return base.findView(viewName).isPresent() ? "DROP MATERIALIZED VIEW " + viewName + ";" : "";
+    boolean isTaken =
+        base.findView(viewName).isPresent()
+            || base.views().stream()
+                .anyMatch(view -> base.isReplacement(view.id()) && view.name().equals(viewName));
+    return isTaken ? "DROP MATERIALIZED VIEW " + viewName + ";" : "";
   }
 }

@@ -144,11 +144,22 @@ FROM %s GROUP BY 1, 2%s;
                 hasHaving ? " HAVING COUNT(*) <> 2" : ""));
   }
 
-  /** Gives the views of {@code ddl} a restatement budget, unless that is 0. */
-  static String setBudget(String ddl, int pairCount) {
-    return pairCount == 0
-        ? ddl
-        : ddl.replace("(shard_column", "(restatement_budget = '" + pairCount + "', shard_column");
+  /**
+   * Gives the views of {@code ddl} a restatement budget, unless that is 0. From 16 pairs on, those
+   * that look up orders replicate them.
+   */
+  static String setJoinOptions(String ddl, int pairCount) {
+    if (pairCount == 0) {
+      return ddl;
+    }
+    String budgeted =
+        ddl.replaceAll(
+            "\\((?=shard_column[^;]* JOIN )", "(restatement_budget = '" + pairCount + "', ");
+    return pairCount < 16
+        ? budgeted
+        : budgeted.replaceAll(
+            "(?=shard_column[^;]* JOIN orders t1 ON t1.id = t0.seller_id)",
+            "replicated_tables = 'orders', ");
   }
 
   /** Returns whether a further dimension from {@code t0} would change no answer. */
