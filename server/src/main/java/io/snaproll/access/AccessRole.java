@@ -6,6 +6,7 @@ import static io.snaproll.access.Permission.PIN;
 import static io.snaproll.access.Permission.QUERY;
 import static io.snaproll.access.Permission.READ_METRICS;
 import static io.snaproll.access.Permission.READ_ROWS;
+import static io.snaproll.access.Permission.READ_SOURCES;
 import static io.snaproll.access.Permission.READ_STATUS;
 import static io.snaproll.access.Permission.WRITE_EVENTS;
 
@@ -17,8 +18,11 @@ import java.util.Set;
 public enum AccessRole {
   ADMIN(EnumSet.allOf(Permission.class)),
   WRITER(EnumSet.of(WRITE_EVENTS, READ_STATUS)),
-  ANALYST(EnumSet.of(QUERY, READ_ROWS, EXPLAIN, PIN, LIST_TAGS, READ_STATUS, READ_METRICS)),
-  SELLER(EnumSet.of(QUERY, PIN));
+  ANALYST(
+      EnumSet.of(
+          QUERY, READ_ROWS, EXPLAIN, PIN, LIST_TAGS, READ_STATUS, READ_METRICS, READ_SOURCES)),
+  SELLER(EnumSet.of(QUERY, PIN)),
+  METRICS(EnumSet.of(READ_METRICS));
 
   @SuppressWarnings("ImmutableEnumChecker") // Never modified.
   private final Set<Permission> permissions;

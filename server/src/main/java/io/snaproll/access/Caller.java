@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 public record Caller(AccessRole role, String subject, @Nullable RowFilter filter) {
   public static final String DEFAULT_SUBJECT = "default";
 
-  /** Without a slash, so that a principal followed by an idempotency key is unambiguous. */
-  private static final Pattern SUBJECT = Pattern.compile("[A-Za-z0-9._@:+-]{1,128}");
+  /** The length is OpenID Connect's limit. */
+  private static final Pattern SUBJECT = Pattern.compile("[^\\p{Cc}\\p{Cs}]{1,255}");
 
   /** Every caller of a node that has no secret. */
   public static final Caller LOCAL = new Caller(AccessRole.ADMIN, DEFAULT_SUBJECT, null);
@@ -21,7 +21,8 @@ public record Caller(AccessRole role, String subject, @Nullable RowFilter filter
   public Caller {
     if (!SUBJECT.matcher(subject).matches()) {
       throw new IllegalArgumentException(
-          "subject %s does not match %s".formatted(ValueText.quote(subject), SUBJECT));
+          "subject %s must have 1 to 255 characters, and no control character"
+              .formatted(ValueText.quote(subject)));
     }
     if ((role == AccessRole.SELLER) != (filter != null)) {
       throw new IllegalArgumentException(
@@ -45,6 +46,8 @@ public record Caller(AccessRole role, String subject, @Nullable RowFilter filter
 
   /** All tokens of one seller are one principal, so more sessions do not raise its limits. */
   public Principal getPrincipal() {
-    return new Principal(role, filter == null ? subject : filter.toString());
+    // Without a slash, a principal followed by an idempotency key is unambiguous.
+    return new Principal(
+        role, filter == null ? subject.replace("%", "%25").replace("/", "%2F") : filter.toString());
   }
 }

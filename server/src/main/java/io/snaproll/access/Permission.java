@@ -10,6 +10,7 @@ public enum Permission {
   LIST_TAGS("list tags"),
   READ_STATUS("read the cluster's status"),
   READ_METRICS("read metrics"),
+  READ_SOURCES("read the state of sources"),
   ADMINISTER("administer the lake");
 
   final String description;

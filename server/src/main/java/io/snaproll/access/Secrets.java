@@ -11,6 +11,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.regex.Pattern;
 import javax.crypto.KDF;
@@ -39,6 +40,13 @@ public final class Secrets {
 
   private Secrets(List<byte[]> secrets) {
     this.secrets = secrets;
+  }
+
+  /** Returns a secret that only this process knows. */
+  public static Secrets createRandom() {
+    byte[] secret = new byte[MIN_SECRET_BYTES];
+    new SecureRandom().nextBytes(secret);
+    return new Secrets(List.of(secret));
   }
 
   public static Secrets read(Path file) throws IOException {

@@ -19,7 +19,7 @@ public record PinLimits(
     return switch (role) {
       case ADMIN, ANALYST -> Duration.ofDays(7);
       case SELLER -> Duration.ofHours(1);
-      case WRITER -> Duration.ZERO;
+      case WRITER, METRICS -> Duration.ZERO;
     };
   }
 

@@ -39,6 +39,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
     }
     LoggerContext loggerContext = (LoggerContext) LoggerFactory.getILoggerFactory();
     loggerContext.getLogger("io.snaproll").setLevel(Level.toLevel(levelName));
+    loggerContext.getLogger("audit").setLevel(Level.INFO);
     // It logs only the exception with which Kafka ingest ends a poll that is large enough.
     loggerContext
         .getLogger("org.apache.kafka.clients.consumer.internals.CompletedFetch")

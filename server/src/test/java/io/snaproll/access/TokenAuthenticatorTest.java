@@ -35,7 +35,7 @@ final class TokenAuthenticatorTest {
   void createAuthenticator() {
     secrets = createSecrets(directory, "new", "old");
     tokens = new Tokens(secrets);
-    authenticator = new TokenAuthenticator(secrets, "lake", () -> timeMillis, 100_000);
+    authenticator = new TokenAuthenticator(secrets, null, "lake", () -> timeMillis, 100_000);
   }
 
   @Test
@@ -64,7 +64,8 @@ final class TokenAuthenticatorTest {
   @Test
   void acceptsATokenOfAnotherIssuer() {
     String token =
-        sign(HEADER, "{'role':'seller','filter':'seller_id=42','exp':2000,'iss':'shop'}");
+        sign(
+            HEADER, "{'role':'seller','filter':'seller_id=42','exp':2000,'nbf':1060,'iss':'shop'}");
     assertThat(authenticator.authenticate(token)).isEqualTo(SELLER);
   }
 
@@ -81,7 +82,8 @@ final class TokenAuthenticatorTest {
           {'role':'seller','filter':'seller_id=','exp':2000} | COLUMN=VALUE
           {'role':'seller','filter':{'seller_id':42},'exp':2000} | JWT
           {'role':'analyst','filter':'seller_id=42','exp':2000} | needs role seller
-          {'role':'writer','sub':'a/b','exp':2000} | subject 'a/b'
+          {'role':'writer','sub':'a\\nb','exp':2000} | no control character
+          {'role':'admin','aud':[],'exp':2000} | aud=[]
           {'role':'admin','nbf':1500,'exp':2000} | not valid before
           {'role':'admin','nbf':1799439197000000000,'exp':2000} | nbf=1799439197000000000 is out of range
           {'role':'admin','nbf':1e30,'exp':2000} | out of range

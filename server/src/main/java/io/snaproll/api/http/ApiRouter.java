@@ -12,6 +12,7 @@ import static io.snaproll.access.Permission.PIN;
 import static io.snaproll.access.Permission.QUERY;
 import static io.snaproll.access.Permission.READ_METRICS;
 import static io.snaproll.access.Permission.READ_ROWS;
+import static io.snaproll.access.Permission.READ_SOURCES;
 import static io.snaproll.access.Permission.READ_STATUS;
 import static io.snaproll.access.Permission.WRITE_EVENTS;
 
@@ -78,7 +79,13 @@ public final class ApiRouter {
 
   private record Route(HttpMethod method, Pattern path, Permission permission, Handler handler) {
     Route(HttpMethod method, String path, Permission permission, Handler handler) {
-      this(method, Pattern.compile(path.replace("*", SEGMENT_PATTERN)), permission, handler);
+      this(
+          method,
+          Pattern.compile(path.replace("*", SEGMENT_PATTERN)),
+          permission,
+          permission == ADMINISTER && !method.equals(GET)
+              ? new AuditedHandler(handler, !path.startsWith("/v1/erasure"))
+              : handler);
     }
   }
 
@@ -227,7 +234,7 @@ public final class ApiRouter {
                 afterSync(
                     (request, _) -> KafkaEndpoints.requestSkip(node, cluster.log(), request))),
             new Route(
-                GET, "/v1/sources", READ_METRICS, readCurrent((_, _) -> sources.listSources())),
+                GET, "/v1/sources", READ_SOURCES, readCurrent((_, _) -> sources.listSources())),
             new Route(POST, "/v1/sources/*/resync", ADMINISTER, afterSync(sources::requestResync)),
             new Route(
                 POST,

@@ -1,5 +1,6 @@
 package io.snaproll.api.http;
 
+import io.snaproll.access.AuditLog;
 import io.snaproll.access.Caller;
 import io.snaproll.access.Permission;
 import io.snaproll.node.IngestPath;
@@ -19,6 +20,6 @@ record SqlWritePath(Node node, SchemaEndpoints schemas) implements WritePath {
   @Override
   public CompletableFuture<SchemaChange> changeSchema(Caller caller, String ddl) {
     caller.checkPermission(Permission.ADMINISTER);
-    return schemas.changeNewestSchema(ddl);
+    return AuditLog.runAction(caller, "SQL", ddl, () -> schemas.changeNewestSchema(ddl), _ -> "ok");
   }
 }

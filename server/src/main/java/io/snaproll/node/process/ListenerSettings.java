@@ -1,5 +1,6 @@
 package io.snaproll.node.process;
 
+import io.snaproll.access.IdentityProvider;
 import io.snaproll.access.Secrets;
 import io.snaproll.access.ServerCertificate;
 import io.snaproll.api.http.CorsPolicy;
@@ -10,13 +11,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a node listens, and how it protects its ports.
  *
- * @param secrets null if callers need no token; {@code address} is then a loopback address
+ * @param secrets if it is null, {@code address} is a loopback address, and callers need a token
+ *     only with a {@code provider}
  * @param certificate null if clients use plain HTTP
  */
 public record ListenerSettings(
     InetAddress address,
     String advertiseHost,
     @Nullable Secrets secrets,
+    @Nullable IdentityProvider provider,
     @Nullable ServerCertificate certificate,
     CorsPolicy corsPolicy,
     Duration grantLease) {}

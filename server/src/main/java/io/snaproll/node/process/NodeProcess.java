@@ -5,8 +5,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.netty.util.ResourceLeakDetector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.snaproll.access.Secrets;
-import io.snaproll.access.Tokens;
 import io.snaproll.api.http.ApiRouter;
 import io.snaproll.api.http.HttpServer;
 import io.snaproll.api.http.NodeMetrics;
@@ -225,7 +223,6 @@ public final class NodeProcess {
 
   private static void startWarmUp(
       Node node, NodeOptions options, ListenerSecurity security, MaintenanceSchedule schedule) {
-    Secrets secrets = options.listener().secrets();
     Supplier<ApiRouter> routerFactory =
         () ->
             new ApiRouter(
@@ -234,8 +231,7 @@ public final class NodeProcess {
                 security.authenticator());
     WarmUp.start(
         node,
-        new WarmUp.Listener(
-            routerFactory, secrets == null ? null : new Tokens(secrets), security.clientTls()),
+        new WarmUp.Listener(routerFactory, security.tokenIssuer(), security.clientTls()),
         WarmUp.MIN_ROW_COUNT);
     ClassArchive.start(
         node.getCluster().environment(),

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of {@code node} and {@code cluster} that decide who can reach a node. */
@@ -59,6 +60,8 @@ final class ListenerOptions {
       description = "How long a node that cannot confirm its grants answers sellers. Default: 16m.")
   private @Nullable Duration grantLease;
 
+  @Mixin private ProviderOptions providerOptions = new ProviderOptions();
+
   ListenerSettings loadSettings() throws IOException {
     if (grantLease != null
         && (grantLease.compareTo(Duration.ofSeconds(5)) < 0
@@ -84,6 +87,7 @@ final class ListenerOptions {
             ? advertiseHost
             : address.isAnyLocalAddress() ? getMachineName() : host,
         secretFile == null ? null : Secrets.read(secretFile),
+        providerOptions.loadProvider(),
         certificateFile == null || keyFile == null
             ? null
             : new ServerCertificate(new PemFiles(certificateFile, keyFile)),
@@ -102,10 +106,11 @@ final class ListenerOptions {
     addArgument(
         arguments, "--grant-lease", grantLease == null ? null : grantLease.toMillis() + "ms");
     corsOrigins.forEach(origin -> addArgument(arguments, "--cors-origin", origin));
+    providerOptions.addArguments(arguments);
     return arguments;
   }
 
-  private static void addArgument(List<String> arguments, String name, @Nullable Object value) {
+  static void addArgument(List<String> arguments, String name, @Nullable Object value) {
     if (value != null) {
       arguments.add(name + "=" + value);
     }

@@ -32,7 +32,7 @@ final class TokenCommand extends BaseCommand {
       names = "--role",
       paramLabel = "ROLE",
       required = true,
-      description = "admin, writer, analyst or seller.")
+      description = "admin, writer, analyst, seller or metrics.")
   private AccessRole role;
 
   @Option(
