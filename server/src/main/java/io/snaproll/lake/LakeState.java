@@ -335,6 +335,7 @@ public final class LakeState {
       cursors.removeOnlyWriter(getErasures().last().tableId());
     }
     schemaChanges.switchReadyViews(entry.snapshotId(), this::getSources);
+    schemaChanges.dropRetiredViews(oldestRetainedSnapshotId, entry.snapshotId());
     schemaChanges.publish();
     sourceRules.publish(this::getRetention);
     long rowCount = files.stream().mapToLong(file -> file.file().rowCount()).sum();

@@ -113,7 +113,7 @@ public final class SchemaCatalog {
         new ReadVersion(current.history().findVersion(snapshotId), latest.version(), isHeld),
         _ -> {
           Schema original = current.findShardSchema(snapshotId);
-          return latest.hasNamedViewsOf(original) || !(isHeld || latest.hasViewsOf(original))
+          return latest.hasNamedViewsOf(original) || !(isHeld || latest.maintainsNamedViewsOf(original))
               ? latest
               : original.withLastGrants(current.schemas());
         });

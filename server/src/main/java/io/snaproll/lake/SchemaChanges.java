@@ -3,6 +3,7 @@ package io.snaproll.lake;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.migration.Level1Ddl;
@@ -14,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,11 @@ final class SchemaChanges {
 
   private final SchemaCatalog catalog;
   private final LakeConfig config;
+
+  /** Derived from the first {@link #scannedChangeCount} changes. */
+  private final Map<Integer, Long> retireSnapshotIdsByViewId = new TreeMap<>();
+
+  private int scannedChangeCount;
   private SchemaHistory history;
   private @Nullable BackfillStep lastStep;
 
@@ -161,7 +168,8 @@ final class SchemaChanges {
     SchemaDefinition definition =
         featureLevel < FIRST_SWITCH_FEATURE_LEVEL
             ? new SchemaDefinition(ddl, Map.of())
-            : SchemaDefinition.ofSwitch(ddl, new ViewSwitch(List.of(), List.copyOf(droppedIds)));
+            : SchemaDefinition.ofSwitch(
+                ddl, new ViewSwitch(List.of(), List.of(), List.copyOf(droppedIds)));
     history = history.addChange(definition, entryId).dropViews(droppedIds);
     for (Backfill backfill : dropped) {
       String reason =
@@ -192,16 +200,55 @@ final class SchemaChanges {
       if (replacements.stream().allMatch(backfill -> canSwitch(backfill, sources.get()))) {
         List<Integer> ids = replacements.stream().map(Backfill::viewId).toList();
         List<Integer> replacedIds = ids.stream().map(history.replacedIdsById()::get).toList();
+        List<Integer> droppedIds = replacedIds.stream().filter(this::isUnready).toList();
+        List<Integer> retiredIds = replacedIds.stream().filter(id -> !isUnready(id)).toList();
         SchemaDefinition definition =
             SchemaDefinition.ofSwitch(
-                describeReplacements(replacements, "are ready"), new ViewSwitch(ids, replacedIds));
+                describeReplacements(replacements, "are ready"),
+                new ViewSwitch(ids, retiredIds, droppedIds));
         history =
-            history.addChange(definition, entryId).dropViews(replacedIds).removeReplacements(ids);
+            history.addChange(definition, entryId).dropViews(droppedIds).removeReplacements(ids);
         for (Backfill backfill : replacements) {
           history = history.putBackfill(backfill.withReadySnapshotId(entryId), entryId);
         }
       }
     }
+  }
+
+  /** Ends an entry. Drops the retired views whose names no retained snapshot has any more. */
+  void dropRetiredViews(long oldestRetainedSnapshotId, long entryId) {
+    if (history.changes().size() > scannedChangeCount) {
+      for (SchemaHistory.Change change :
+          history.changes().subList(scannedChangeCount, history.changes().size())) {
+        ViewSwitch viewSwitch = change.definition().viewSwitch();
+        if (viewSwitch != null) {
+          viewSwitch
+              .retiredIds()
+              .forEach(id -> retireSnapshotIdsByViewId.put(id, change.snapshotId()));
+          viewSwitch.droppedIds().forEach(retireSnapshotIdsByViewId::remove);
+        }
+      }
+      scannedChangeCount = history.changes().size();
+    }
+    if (retireSnapshotIdsByViewId.isEmpty()) {
+      return;
+    }
+    List<Integer> ids =
+        List.copyOf(
+            Maps.filterValues(retireSnapshotIdsByViewId, id -> id <= oldestRetainedSnapshotId)
+                .keySet());
+    if (!ids.isEmpty()) {
+      SchemaDefinition definition =
+          SchemaDefinition.ofSwitch(
+              "-- The snapshots of replaced views have expired",
+              new ViewSwitch(List.of(), List.of(), ids));
+      history = history.addChange(definition, entryId).dropViews(ids);
+    }
+  }
+
+  private boolean isUnready(int viewId) {
+    Backfill backfill = history.backfills().get(viewId);
+    return backfill != null && !backfill.isReady();
   }
 
   private boolean canSwitch(Backfill backfill, Sources sources) {

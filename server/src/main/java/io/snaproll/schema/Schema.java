@@ -118,7 +118,7 @@ public final class Schema {
     return sources;
   }
 
-  /** Returns the views that are maintained, by ascending id: the named ones and replacements. */
+  /** Returns the views that are maintained, by ascending id: named, replacing and retired ones. */
   public List<View> views() {
     return getViews().all();
   }
@@ -131,6 +131,11 @@ public final class Schema {
   /** Returns whether the view is being built to take the name of another. */
   public boolean isReplacement(int viewId) {
     return viewSet.replacementIds().contains(viewId);
+  }
+
+  /** Returns whether the view was replaced, and answers only at the retained snapshots before. */
+  public boolean isRetired(int viewId) {
+    return viewSet.retiredViews().stream().anyMatch(view -> view.id() == viewId);
   }
 
   /** Returns whether {@code view} answers the queries of its name in this version. */
@@ -167,7 +172,7 @@ public final class Schema {
    * the view's rows lack, so no seller may get them. It blocks for a thread of its own.
    */
   public List<String> explainView(View view, PlanNotes notes) {
-    ViewPlan plan = viewSet.views().get(views().indexOf(view)).findPlan();
+    ViewPlan plan = viewSet.listMaintainedViews().get(views().indexOf(view)).findPlan();
     return plan == null
         ? PlanFormatter.formatSummedTable(view.tables().getFirst(), notes)
         : CompilerThread.runCompiler(() -> PlanFormatter.formatPlan(plan, declaredTables, notes));
@@ -183,7 +188,13 @@ public final class Schema {
   }
 
   private Set<Integer> listViewIds() {
-    return viewSet.views().stream().map(DeclaredView::id).collect(Collectors.toSet());
+    return viewSet.listMaintainedViews().stream().map(DeclaredView::id).collect(Collectors.toSet());
+  }
+
+  /** Like {@link #hasViewsOf}, for the views that have a name in {@code other}. */
+  public boolean maintainsNamedViewsOf(Schema other) {
+    return listViewIds()
+        .containsAll(Lists.transform(other.viewSet.listNamedViews(), DeclaredView::id));
   }
 
   /** Returns whether each name of {@code other} has the same view here. It compiles none. */
@@ -204,7 +215,10 @@ public final class Schema {
   public Schema withLastGrants(List<Schema> versions) {
     Map<Integer, Grant> lastGrantsById = new HashMap<>();
     for (Schema schema : versions.subList(version, versions.size())) {
-      schema.listViewIds().forEach(id -> lastGrantsById.put(id, schema.viewSet.getGrant(id)));
+      schema
+          .viewSet
+          .views()
+          .forEach(view -> lastGrantsById.put(view.id(), schema.viewSet.getGrant(view.id())));
     }
     ViewSet last = versions.getLast().viewSet;
     Map<Integer, Grant> limitsByLineage = new HashMap<>();
@@ -221,7 +235,7 @@ public final class Schema {
       Grant grant = Comparators.min(lastGrantsById.getOrDefault(view.id(), Grant.NONE), limit);
       grantsById.put(view.id(), new GrantCompiler.ViewGrant(grant, null));
     }
-    return new Schema(this, viewSet.withContent(viewSet.views(), grantsById));
+    return new Schema(this, viewSet.withGrants(grantsById));
   }
 
   /** Returns the {@link #namedViews} and the day digests of current rows, which no listing has. */
@@ -262,11 +276,9 @@ public final class Schema {
     if (latest.version == version || latest.viewSet.firstRowViewIdsByTableId().isEmpty()) {
       return this;
     }
-    List<DeclaredView> kept =
-        viewSet.views().stream().filter(view -> !latest.viewSet.hasDiscarded(view)).toList();
-    return kept.size() == viewSet.views().size()
-        ? this
-        : new Schema(this, viewSet.withContent(kept, viewSet.grantsById()));
+    return viewSet.listMaintainedViews().stream().anyMatch(latest.viewSet::hasDiscarded)
+        ? new Schema(this, viewSet.removeViews(latest.viewSet::hasDiscarded))
+        : this;
   }
 
   List<Table> declaredTables() {
@@ -297,10 +309,11 @@ public final class Schema {
   }
 
   private CompiledViews compileViews() {
-    List<View> all = viewSet.views().stream().map(DeclaredView::compileView).toList();
+    List<View> all = viewSet.listMaintainedViews().stream().map(DeclaredView::compileView).toList();
     ImmutableListMultimap.Builder<Integer, View> byTableId = ImmutableListMultimap.builder();
     all.forEach(view -> view.tables().forEach(table -> byTableId.put(table.id(), view)));
-    List<View> named = all.stream().filter(view -> !isReplacement(view.id())).toList();
+    List<View> named =
+        all.stream().filter(view -> !isReplacement(view.id()) && !isRetired(view.id())).toList();
     return new CompiledViews(
         all,
         Maps.uniqueIndex(named, View::name),

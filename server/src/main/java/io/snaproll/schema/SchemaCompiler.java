@@ -118,7 +118,7 @@ final class SchemaCompiler {
         tables,
         views,
         sources.listSources(),
-        describeDataflow(views.views()),
+        describeDataflow(views.listMaintainedViews()),
         script.zones());
   }
 

@@ -1,24 +1,37 @@
 package io.snaproll.schema;
 
+import java.util.function.Predicate;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The uncompiled views of one {@link Schema}. Immutable.
  *
  * @param views by ascending id
  * @param replacementIds the views that do not have their names yet; see {@link ViewStatements}
+ * @param retiredViews replaced views, which {@code views} lacks. They are maintained for as long as
+ *     a snapshot at which they had their names is retained.
  * @param firstRowViewIdsByTableId the views of a table's current rows below this id are
  *     <em>discarded</em>: an erasure has removed them from all snapshots
  */
 record ViewSet(
     List<DeclaredView> views,
     Set<Integer> replacementIds,
+    List<DeclaredView> retiredViews,
     Map<Integer, GrantCompiler.ViewGrant> grantsById,
     Map<Integer, Integer> firstRowViewIdsByTableId,
     int nextViewId) {
-  static final ViewSet EMPTY = new ViewSet(List.of(), Set.of(), Map.of(), Map.of(), 0);
+  static final ViewSet EMPTY = new ViewSet(List.of(), Set.of(), List.of(), Map.of(), Map.of(), 0);
+
+  /** Returns {@code views} and {@code retiredViews}, by ascending id. */
+  List<DeclaredView> listMaintainedViews() {
+    return Stream.concat(views.stream(), retiredViews.stream())
+        .sorted(Comparator.comparingInt(DeclaredView::id))
+        .toList();
+  }
 
   List<DeclaredView> listNamedViews() {
     return views.stream().filter(view -> !replacementIds.contains(view.id())).toList();
@@ -29,8 +42,18 @@ record ViewSet(
     return rows != null && view.id() < firstRowViewIdsByTableId.getOrDefault(rows.table().id(), 0);
   }
 
-  ViewSet withContent(List<DeclaredView> newViews, Map<Integer, GrantCompiler.ViewGrant> grants) {
-    return new ViewSet(newViews, replacementIds, grants, firstRowViewIdsByTableId, nextViewId);
+  ViewSet withGrants(Map<Integer, GrantCompiler.ViewGrant> grants) {
+    return new ViewSet(views, replacementIds, retiredViews, grants, firstRowViewIdsByTableId, nextViewId);
+  }
+
+  ViewSet removeViews(Predicate<DeclaredView> isRemoved) {
+    return new ViewSet(
+        views.stream().filter(isRemoved.negate()).toList(),
+        replacementIds,
+        retiredViews.stream().filter(isRemoved.negate()).toList(),
+        grantsById,
+        firstRowViewIdsByTableId,
+        nextViewId);
   }
 
   Grant getGrant(int viewId) {

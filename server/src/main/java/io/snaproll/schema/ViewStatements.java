@@ -32,6 +32,9 @@ final class ViewStatements {
 
   private final Set<Integer> replacementIds = new HashSet<>();
 
+  private final List<DeclaredView> retiredViews = new ArrayList<>();
+  private final List<Table> baseTables;
+
   /** By view id. New DDL has the final ones only after its last statement. */
   private final Map<Integer, ViewPlan> plans;
 
@@ -59,7 +62,9 @@ final class ViewStatements {
     this.tables = tables;
     this.plans = plans;
     this.arrangements = arrangements;
+    baseTables = List.copyOf(tables);
     if (base != null) {
+      retiredViews.addAll(base.viewSet().retiredViews());
       views.addAll(base.viewSet().views());
       replacementIds.addAll(base.viewSet().replacementIds());
       firstRowViewIdsByTableId.putAll(base.viewSet().firstRowViewIdsByTableId());
@@ -112,10 +117,15 @@ final class ViewStatements {
 
   void applySwitch(ViewSwitch change) {
     replacementIds.removeAll(change.publishedIds());
-    views.stream()
-        .filter(view -> change.droppedIds().contains(view.id()))
-        .toList()
-        .forEach(this::removeView);
+    retiredViews.removeIf(view -> change.droppedIds().contains(view.id()));
+    for (DeclaredView view : List.copyOf(views)) {
+      if (change.retiredIds().contains(view.id())) {
+        retiredViews.add(view);
+        removeView(view);
+      } else if (change.droppedIds().contains(view.id())) {
+        removeView(view);
+      }
+    }
   }
 
   /** Completes the script: it replaces the remaining dependants, and finishes the plans. */
@@ -131,9 +141,12 @@ final class ViewStatements {
           .forEach(this::requireStableParent);
     }
     plannedOutputs.forEach((viewId, output) -> plans.put(viewId, arrangements.createPlan(output)));
+    // No statement has checked that a retired view can read a changed table.
+    boolean keepsRetiredViews = tables.subList(0, baseTables.size()).equals(baseTables);
     return new ViewSet(
         List.copyOf(views),
         Set.copyOf(replacementIds),
+        keepsRetiredViews ? List.copyOf(retiredViews) : List.of(),
         grants.copyGrants(),
         Map.copyOf(firstRowViewIdsByTableId),
         nextViewId);
@@ -386,6 +399,7 @@ final class ViewStatements {
   /** Unlike a replacement, the new views have their names at once, and no tag keeps the old. */
   void discardCurrentRows(int tableId) {
     firstRowViewIdsByTableId.put(tableId, nextViewId);
+    retiredViews.removeIf(view -> view.hasRowsOf(tableId));
     for (DeclaredView previous : listRowViews(tableId)) {
       DeclaredView view = declareRowView(requireNonNull(previous.findCurrentRows()), previous);
       grants.inheritGrant(previous, view);

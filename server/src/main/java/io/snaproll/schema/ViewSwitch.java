@@ -7,6 +7,8 @@ import java.util.List;
  * view and its replacement have one name. The field names are part of the lake format.
  *
  * @param publishedIds replacements that take their names
- * @param droppedIds the views that they replace, or views that failed
+ * @param retiredIds the views that they replace, which still answer at earlier snapshots
+ * @param droppedIds retired views, and views that failed or were replaced before they were ready
  */
-public record ViewSwitch(List<Integer> publishedIds, List<Integer> droppedIds) {}
+public record ViewSwitch(
+    List<Integer> publishedIds, List<Integer> retiredIds, List<Integer> droppedIds) {}

@@ -15,6 +15,7 @@ final class SchemaLog {
   private final LakeConfig config;
   private LakeState state;
   private long nextProposalId;
+  private long timeMillis;
 
   SchemaLog(String ddl) {
     config =
@@ -50,10 +51,15 @@ final class SchemaLog {
     catalog.getVersions().listActiveBackfills().forEach(active -> finishBackfill(active.viewId()));
   }
 
+  void expireSnapshots() {
+    timeMillis += 2 * config.snapshotRetentionMillis();
+    applyCommand(new Command.Barrier());
+  }
+
   /** Passes the command and the state through their stored forms. */
   Outcome applyCommand(Command command) {
     Proposal proposal = new Proposal(nextProposalId++, 0, command);
-    LogEntry entry = new LogEntry(getSnapshotId() + 1, 0, 0, List.of(proposal));
+    LogEntry entry = new LogEntry(getSnapshotId() + 1, timeMillis, timeMillis, List.of(proposal));
     Outcome outcome = state.apply(copyAsJson(entry, LogEntry.class)).get(proposal.id());
     state = new LakeState(config, catalog, copyAsJson(state.toManifest(), Manifest.class));
     return requireNonNull(outcome);

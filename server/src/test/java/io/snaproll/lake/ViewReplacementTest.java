@@ -40,7 +40,7 @@ class ViewReplacementTest {
     long lastOldId = log.getSnapshotId();
 
     log.finishBackfill(4);
-    assertThat(listIds(log.getSchema().views())).containsExactly(2, 3, 4);
+    assertThat(listIds(log.getSchema().namedViews())).containsExactly(2, 3, 4);
     assertThat(log.getSchema().sellerViews()).containsExactly(log.getView("parent"));
     assertThat(log.catalog.getVersions().history().getFirstNamedSnapshotId(log.getView("parent")))
         .isEqualTo(lastOldId + 1);
@@ -50,6 +50,35 @@ class ViewReplacementTest {
     Schema held = log.catalog.findReadSchema(lastOldId, true);
     assertThat(listIds(held.namedViews())).containsExactly(0, 1, 2);
     assertThat(listIds(held.sellerViews())).containsExactly(0);
+  }
+
+  @Test
+  void maintainsAReplacedViewUntilItsSnapshotsExpire() {
+    long oldId = log.getSnapshotId();
+    log.changeSchema("REFRESH MATERIALIZED VIEW parent");
+    log.finishBackfills();
+    log.changeSchema("REFRESH MATERIALIZED VIEW parent");
+    log.finishBackfills();
+    assertThat(listIds(log.getSchema().views())).containsExactly(0, 1, 2, 3, 4);
+    assertThat(listIds(log.catalog.findReadSchema(oldId, false).sellerViews())).containsExactly(0);
+    log.changeSchema("REVOKE SELECT ON parent FROM seller");
+    assertThat(log.catalog.findReadSchema(oldId, false).sellerViews()).isEmpty();
+
+    log.expireSnapshots();
+    int version = log.getSchema().version();
+    log.expireSnapshots();
+
+    assertThat(listIds(log.getSchema().views())).containsExactly(1, 2, 4);
+    assertThat(log.getSchema().version()).isEqualTo(version);
+  }
+
+  @Test
+  void dropsAReplacedViewAtAChangeOfItsTable() {
+    log.changeSchema("REFRESH MATERIALIZED VIEW other");
+    log.finishBackfills();
+    log.changeSchema("ALTER TABLE t ADD COLUMN note INT");
+
+    assertThat(listIds(log.getSchema().views())).containsExactly(0, 1, 3);
   }
 
   @Test
@@ -89,6 +118,7 @@ class ViewReplacementTest {
       log.changeSchema(ddl);
       assertThat(log.getSchema().views()).hasSize(5);
       log.finishBackfills();
+      log.expireSnapshots();
       assertThat(log.getView("child").measures().getFirst().name()).isEqualTo("worst");
       assertThat(log.getView("child").declaration().parents().getFirst().selectSql())
           .isEqualTo(log.getView("parent").selectSql());
@@ -109,7 +139,7 @@ class ViewReplacementTest {
     log.changeSchema(NEW_PARENT.replace("> 0", "> 1"));
     assertThat(listIds(log.getSchema().views())).containsExactly(0, 1, 2, 5, 6);
     log.finishBackfills();
-    assertThat(listIds(log.getSchema().views())).containsExactly(2, 5, 6);
+    assertThat(listIds(log.getSchema().namedViews())).containsExactly(2, 5, 6);
   }
 
   @Test
@@ -120,7 +150,7 @@ class ViewReplacementTest {
             + " DROP MATERIALIZED VIEW other");
     log.finishBackfills();
 
-    assertThat(log.getSchema().views()).hasToString("[renamed, child]");
+    assertThat(log.getSchema().namedViews()).hasToString("[renamed, child]");
     assertThat(log.getView("renamed").id()).isEqualTo(3);
     assertThat(log.getSchema().sellerViews()).isEmpty();
     assertThat(log.catalog.findReadSchema(1, true).sellerViews()).isEmpty();
@@ -142,7 +172,7 @@ class ViewReplacementTest {
   void refreshKeepsTheDependants() {
     log.changeSchema("REFRESH MATERIALIZED VIEW CONCURRENTLY parent");
     log.finishBackfills();
-    assertThat(listIds(log.getSchema().views())).containsExactly(1, 2, 3);
+    assertThat(listIds(log.getSchema().namedViews())).containsExactly(1, 2, 3);
     assertRefused("DROP MATERIALIZED VIEW parent", "the views [child] read it");
   }
 

@@ -25,12 +25,15 @@ class ReplacementScenarioTest {
           cluster,
           new ViewModel("child", 1, 0, ViewInput.PARENT_VIEW, Aggregate.SUM, false).formatDdl());
       awaitBackfills(cluster);
+      long oldId = cluster.commitRequest(cluster.getNode(0));
       int version = changeSchema(cluster, formatReplacement(Aggregate.MAX, true));
       for (int i = 0; i < 1_000 && getSchema(cluster).version() == version; i++) {
         readViews(cluster, cluster.getNode(i % 3));
       }
-      assertThat(getSchema(cluster).views()).hasToString("[refunds_daily, orders_daily, child]");
+      assertThat(getSchema(cluster).namedViews())
+          .hasToString("[refunds_daily, orders_daily, child]");
       readViews(cluster, cluster.getNode(1));
+      cluster.readAnswer(cluster.getNode(2), createRequest(VIEW_NAME, 0, oldId));
     }
   }
 
