@@ -455,10 +455,17 @@ public final class ServeService {
         && !log.getState().getMembership().getShardIds(self.nodeId()).isEmpty();
   }
 
-  /** Returns whether this node's shards, if it has any, were the newest within {@code millis}. */
+  /**
+   * Returns whether this node's shards were the newest within {@code millis}. Without shards, those
+   * of the other nodes must have been the newest since its start.
+   */
   public boolean isFresh(long millis) {
     long snapshotId = replicator.getServed().snapshotId();
-    return snapshotId < 0 ? isCaughtUp() : log.wasNewestWithin(snapshotId, millis);
+    return snapshotId < 0
+        ? isCaughtUp()
+            && log.getStalenessMillis(locator.getVisibleSnapshotId())
+                != LogFollower.UNBOUNDED_STALENESS_MILLIS
+        : log.wasNewestWithin(snapshotId, millis);
   }
 
   /** Counts the groups of {@code view} in this node's shards. */
