@@ -124,10 +124,12 @@ final class DerivedDataCheck implements Storage.Listener {
     JsonNode successor = next == null || isIntact(key) ? null : manifests.get(next.getValue());
     long coveredId =
         successor == null ? Long.MAX_VALUE : successor.path("first_snapshot_id").asLong();
+    // A manifest that has lost a segment is of no use to a snapshot before its own.
+    long firstId = isIntact(key) ? 0 : manifests.get(key).path("first_snapshot_id").asLong();
     scheduler.check(
         Arrays.stream(history.getState().getRetention().listHeldSnapshotIds())
             .filter(id -> !wasTaggedAfterCollectionStart(id, key))
-            .noneMatch(id -> id > previousId && id <= deletedId && id < coveredId),
+            .noneMatch(id -> id > previousId && id >= firstId && id <= deletedId && id < coveredId),
         "%s was deleted while a pin or a tag holds one of its snapshots",
         key);
   }
