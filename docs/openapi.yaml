@@ -696,6 +696,27 @@ paths:
         "200": { $ref: "#/components/responses/Placement" }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/rebuild:
+    post:
+      operationId: startRebuild
+      summary: Builds the key indexes and all views again from the events, unless that is running.
+      description: 409 during a backfill, a split or an erasure.
+      responses:
+        "200": { $ref: "#/components/responses/Rebuild" }
+        default: { $ref: "#/components/responses/Problem" }
+    get:
+      operationId: getRebuild
+      summary: Returns the progress of the last rebuild.
+      responses:
+        "200": { $ref: "#/components/responses/Rebuild" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: cancelRebuild
+      summary: Ends the running rebuild, if there is one.
+      responses:
+        "200": { $ref: "#/components/responses/Rebuild" }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/upgrade:
     post:
       operationId: raiseFeatureLevel
@@ -910,6 +931,19 @@ components:
       content:
         application/json:
           schema: { $ref: "#/components/schemas/Tag" }
+    Rebuild:
+      description: The last rebuild.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [phase, percent, start_snapshot_id, end_snapshot_id, failure]
+            properties:
+              phase: { type: string, enum: [none, key_indexes, views, complete, failed] }
+              percent: { type: integer, minimum: 0, maximum: 100 }
+              start_snapshot_id: { $ref: "#/components/schemas/Count" }
+              end_snapshot_id: { type: [integer, "null"], format: int64, description: "Once it is complete, a snapshot from which on all views are the new ones." }
+              failure: { type: [string, "null"] }
     Placement:
       description: The assigned shards that each node serves, and the copies yet to be restored or dropped.
       content:

@@ -91,6 +91,8 @@ public final class Peers {
    * @param operatorSnapshotIds like {@code snapshotIds}, from the first operator bucket on
    * @param minOperatorSnapshotId the lowest of the operator buckets that run, also in a replay of
    *     the past; {@code Long.MAX_VALUE} without one
+   * @param rebuildPercents by key bucket, how far the node has built the index of {@code
+   *     generationId}; empty unless a rebuild is at that phase
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record MergeProgress(
@@ -98,9 +100,12 @@ public final class Peers {
       List<Integer> lazyBucketIds,
       boolean hasIndexFailure,
       long[] operatorSnapshotIds,
-      long minOperatorSnapshotId) {
+      long minOperatorSnapshotId,
+      long generationId,
+      int[] rebuildPercents) {
     public static final MergeProgress NONE =
-        new MergeProgress(new long[0], List.of(), false, new long[0], Long.MAX_VALUE);
+        new MergeProgress(
+            new long[0], List.of(), false, new long[0], Long.MAX_VALUE, 0, new int[0]);
 
     public long getSnapshotId(int bucketId) {
       boolean isOperator = BucketLayout.isOperator(bucketId);

@@ -84,6 +84,7 @@ public record Backup(LakeConfig config, Manifest manifest, List<String> derivedK
         manifest.schemaHistory(),
         manifest.erasures(),
         manifest.erasureParts(),
+        manifest.fullRebuild(),
         manifest.sources(),
         manifest.cursors(),
         manifest.loadHistory(),

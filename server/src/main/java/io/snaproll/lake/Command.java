@@ -50,6 +50,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.ReportOperators.class, name = "report_operators"),
   @JsonSubTypes.Type(value = Command.StartSplit.class, name = "start_split"),
   @JsonSubTypes.Type(value = Command.FinishSplit.class, name = "finish_split"),
+  @JsonSubTypes.Type(value = Command.StartRebuild.class, name = "start_rebuild"),
+  @JsonSubTypes.Type(value = Command.SwitchRebuild.class, name = "switch_rebuild"),
+  @JsonSubTypes.Type(value = Command.FinishRebuild.class, name = "finish_rebuild"),
   @JsonSubTypes.Type(value = Command.StageErasurePart.class, name = "stage_erasure_part"),
   @JsonSubTypes.Type(value = Command.StartErasure.class, name = "start_erasure"),
   @JsonSubTypes.Type(value = Command.ReportErasedBuckets.class, name = "report_erased_buckets"),
@@ -249,6 +252,23 @@ public sealed interface Command {
 
   /** From feature level 4. */
   record UpdateSource(String sourceId, SourceStep step) implements Command {}
+
+  /** A change of the {@link FullRebuild}. From feature level 4. */
+  sealed interface RebuildStep extends Command {}
+
+  /** Has no effect while a rebuild is running. */
+  record StartRebuild() implements RebuildStep {}
+
+  /**
+   * Makes the new generation publish from the next snapshot on, if the schema is at {@code
+   * schemaVersion}. {@code refresh} replaces all of its views, and is null if it has none.
+   */
+  record SwitchRebuild(
+      long generationId, int schemaVersion, int nextViewId, @Nullable ChangeSchema refresh)
+      implements RebuildStep {}
+
+  /** Retires the previous generation, or before the switch the new one. */
+  record FinishRebuild(long generationId, @Nullable String failure) implements RebuildStep {}
 
   /** Stores keys for a later {@link StartErasure}. From feature level 3. */
   record StageErasurePart(ErasurePart part) implements Command {}

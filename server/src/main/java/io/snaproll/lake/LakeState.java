@@ -30,6 +30,7 @@ public final class LakeState {
   private final SchemaChanges schemaChanges;
   private final ErasureParts erasureParts;
   private final ErasureRules erasureRules;
+  private final FullRebuildRules fullRebuildRules;
   private final HoldRules holdRules;
   private final FileRules fileRules;
   private final MembershipRules membershipRules;
@@ -49,6 +50,8 @@ public final class LakeState {
     packs = new Packs(manifest.packs(), manifest.replacedFiles());
     erasureParts = new ErasureParts(manifest.erasureParts());
     erasureRules = new ErasureRules(catalog, packs, erasureParts, manifest.erasures());
+    fullRebuildRules =
+        new FullRebuildRules(catalog, schemaChanges, erasureRules, manifest.fullRebuild());
     sourceRules = new SourceRules(catalog, manifest.sources());
     idempotencyKeys = new IdempotencyKeys(manifest.idempotencyKeys());
     cursors = new Cursors(manifest.cursors(), manifest.loadHistory());
@@ -87,6 +90,7 @@ public final class LakeState {
         schemaChanges.getHistory(),
         erasureRules.getErasures(),
         erasureParts.listParts(),
+        fullRebuildRules.getRebuild(),
         getSources(),
         cursors.copyPositions(),
         cursors.getHistory(),
@@ -96,6 +100,10 @@ public final class LakeState {
 
   public synchronized Erasures getErasures() {
     return erasureRules.getErasures();
+  }
+
+  public synchronized FullRebuild getFullRebuild() {
+    return fullRebuildRules.getRebuild();
   }
 
   public synchronized int countQueuedErasureParts() {
@@ -400,6 +408,10 @@ public final class LakeState {
     if (erasureConflict != null) {
       return erasureConflict;
     }
+    Outcome.Refused rebuildConflict = fullRebuildRules.findConflict(command);
+    if (rebuildConflict != null) {
+      return rebuildConflict;
+    }
     return switch (command) {
       case Command.StartErasure _ when !holdRules.rebuilds.isEmpty() ->
           new Outcome.Refused(
@@ -422,6 +434,8 @@ public final class LakeState {
           fileRules.execute(change, entry, getGraceEndLogTime(entry), this::listFilePins);
       case Command.RecordVerification report -> recordVerification(report, entry);
       case Command.ChangeSchema change -> changeSchema(change, entry);
+      case Command.RebuildStep step ->
+          fullRebuildRules.execute(step, entry.snapshotId(), change -> changeSchema(change, entry));
       case Command.UpdateSource update -> sourceRules.execute(update, entry);
       case Command.AdvanceBackfill step ->
           schemaChanges.addListedStep(step, entry.snapshotId(), rules.featureLevel());

@@ -40,6 +40,7 @@ public record Manifest(
     SchemaHistory schemaHistory,
     Erasures erasures,
     List<ErasurePart> erasureParts,
+    FullRebuild fullRebuild,
     @Nullable Sources sources,
     Map<String, String> cursors,
     LoadHistory loadHistory,
@@ -52,6 +53,7 @@ public record Manifest(
     loadHistory = Objects.requireNonNullElse(loadHistory, LoadHistory.EMPTY);
     erasures = Objects.requireNonNullElse(erasures, Erasures.NONE);
     erasureParts = Objects.requireNonNullElse(erasureParts, List.of());
+    fullRebuild = Objects.requireNonNullElse(fullRebuild, FullRebuild.NONE);
     rules = Objects.requireNonNullElse(rules, LogRules.INITIAL);
     commitTimes = Objects.requireNonNullElse(commitTimes, CommitTimes.EMPTY);
     rebuilds = Objects.requireNonNullElse(rebuilds, List.of());
@@ -80,6 +82,7 @@ public record Manifest(
         SchemaHistory.EMPTY,
         Erasures.NONE,
         List.of(),
+        FullRebuild.NONE,
         null,
         Map.of(),
         LoadHistory.EMPTY,

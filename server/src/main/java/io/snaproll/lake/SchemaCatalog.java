@@ -88,6 +88,7 @@ public final class SchemaCatalog {
   private final Map<ReadVersion, Schema> readSchemas = new ConcurrentHashMap<>();
   private volatile Versions versions;
   private volatile Erasures erasures = Erasures.NONE;
+  private volatile FullRebuild rebuild = FullRebuild.NONE;
   private boolean compilesEagerly;
 
   public SchemaCatalog(Schema initial) {
@@ -113,7 +114,8 @@ public final class SchemaCatalog {
         new ReadVersion(current.history().findVersion(snapshotId), latest.version(), isHeld),
         _ -> {
           Schema original = current.findShardSchema(snapshotId);
-          return latest.hasNamedViewsOf(original) || !(isHeld || latest.maintainsNamedViewsOf(original))
+          return latest.hasNamedViewsOf(original)
+                  || !(isHeld || latest.maintainsNamedViewsOf(original))
               ? latest
               : original.withLastGrants(current.schemas());
         });
@@ -133,12 +135,28 @@ public final class SchemaCatalog {
     while (compiledSchemas.size() <= history.changes().size()) {
       Schema base = compiledSchemas.getLast();
       compiledSchemas.add(history.changes().get(base.version()).definition().compileChange(base));
+      if (rebuild.firstViewId() > 0) {
+        compiledSchemas.getLast().allowNegativeRowCounts(rebuild.firstViewId());
+      }
     }
     return compiledSchemas.get(history.changes().size());
   }
 
   public Erasures getErasures() {
     return erasures;
+  }
+
+  public FullRebuild getRebuild() {
+    return rebuild;
+  }
+
+  synchronized void publishRebuild(FullRebuild latest) {
+    if (latest.updateSnapshotId() >= rebuild.updateSnapshotId()) {
+      if (latest.firstViewId() > rebuild.firstViewId()) {
+        compiledSchemas.forEach(schema -> schema.allowNegativeRowCounts(latest.firstViewId()));
+      }
+      rebuild = latest;
+    }
   }
 
   synchronized void publishErasures(Erasures latest) {

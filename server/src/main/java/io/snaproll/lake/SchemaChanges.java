@@ -331,7 +331,7 @@ final class SchemaChanges {
     return Level1Ddl.listViewNames(scripts);
   }
 
-  private @Nullable Backfill findActiveBackfill(int viewId) {
+  @Nullable Backfill findActiveBackfill(int viewId) {
     Backfill backfill = history.backfills().get(viewId);
     return backfill == null || backfill.isReady() || history.droppedViewIds().contains(viewId)
         ? null

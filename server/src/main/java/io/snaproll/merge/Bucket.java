@@ -13,7 +13,6 @@ import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.Snapshot;
-import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.KeyIndexFactory;
 import io.snaproll.runtime.Environment;
@@ -28,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * The life cycle of one bucket on this node: it opens, replaces and destroys the replica, and calls
  * the factory only while no task uses the index. The coordinator thread owns it.
  */
-sealed class Bucket permits ChangeRegenerator.ScratchBucket {
+sealed class Bucket permits ChangeRegenerator.ScratchBucket, KeyBucket {
   private static final Logger LOG = LoggerFactory.getLogger(Bucket.class);
   private static final long NO_RESTORE = -1;
   private static final long PEER_DISCOVERY_MILLIS = 3_000;
@@ -44,6 +43,7 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
   private final OwnMembership ownMembership;
   private final BucketOwners bucketOwners;
   private final KeyIndexFactory factory;
+  private final Generation generation;
   private final int bucketId;
   private final long discoveryEndMillis;
   private final Consumer<BucketReplica> openListener;
@@ -63,10 +63,12 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
   Bucket(
       MergeContext context,
       KeyIndexFactory factory,
+      Generation generation,
       int bucketId,
       Consumer<BucketReplica> openListener) {
     this.context = context;
     this.factory = factory;
+    this.generation = generation;
     this.bucketId = bucketId;
     this.openListener = openListener;
     discoveryEndMillis = context.getNowMillis() + PEER_DISCOVERY_MILLIS;
@@ -228,6 +230,24 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
     return !isAssigned() && ownMembership.isMember() && context.areOwnersRestored(bucketId);
   }
 
+  /** Returns whether a replica may start from an index that was just opened. */
+  boolean acceptIndex(KeyIndex index) {
+    return true;
+  }
+
+  /** Returns whether neither a replica nor a task uses the index. */
+  boolean isClosed() {
+    return replica == null && !callingFactory;
+  }
+
+  void recordLocalIndex() {
+    mayHaveLocalIndex = true;
+  }
+
+  boolean isDeleted() {
+    return isClosed() && !mayHaveLocalIndex;
+  }
+
   /** Returns the newest snapshot whose checkpoint a new replica may start from. */
   long getMaxStartSnapshotId() {
     return context.getLatestSnapshotId();
@@ -267,7 +287,7 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
           return () -> {
             callingFactory = false;
             openingIndex = null;
-            if (openCancelled) {
+            if (openCancelled || !acceptIndex(index)) {
               return;
             }
             LOG.atDebug()
@@ -277,7 +297,11 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
             maxRestoreSnapshotId = NO_RESTORE;
             replica =
                 new BucketReplica(
-                    context, bucketId, index, () -> getMaxSkipSnapshotId(maxSnapshotId));
+                    context,
+                    generation,
+                    bucketId,
+                    index,
+                    () -> getMaxSkipSnapshotId(maxSnapshotId));
             openListener.accept(replica);
           };
         });
@@ -294,7 +318,7 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
       factory.destroy(bucketId);
       return restoreIndex(latestSnapshotId);
     }
-    long checkpointId = new IndexCheckpoints(lake, bucketId).findRestorePoint(latestSnapshotId);
+    long checkpointId = generation.openCheckpoints(bucketId).findRestorePoint(latestSnapshotId);
     if (checkpointId > index.getSnapshotId()) {
       index.restore(
           checkpointId,

@@ -1,7 +1,5 @@
 package io.snaproll.merge;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Erasure;
 import io.snaproll.lake.Erasures;
@@ -70,11 +68,12 @@ final class BucketEraser {
     codec.disableDictionaries(
         erasures.columnIndexesByTableId().getOrDefault(table.id(), List.of()));
     codec.disableDictionaries(columnIndexes);
+    codec.freezeDictionaries();
     codec.setMask(erasures.last().createMask(table));
     KeyEncoder keyEncoder = new KeyEncoder(table);
     RowBatch keyRows = new RowBatch(table, 1);
     keyRows.addRow();
-    Overlay newDictionaries = new Overlay();
+    Overlay unusedOverlay = new Overlay();
     return (key, value) -> {
       if (ViewProjector.isOverflowKey(key)) {
         String failure = Backfill.removeValues(ViewProjector.decodeOverflow(value));
@@ -88,10 +87,7 @@ final class BucketEraser {
       if (RowCodec.isTombstone(value)) {
         return value;
       }
-      byte[] rewritten =
-          codec.encode(codec.decode(value, keyRows, 0), 0, newDictionaries).toByteArray();
-      checkState(newDictionaries.getEntryCount() == 0, "a stored text of %s has no code", table);
-      return rewritten;
+      return codec.encode(codec.decode(value, keyRows, 0), 0, unusedOverlay).toByteArray();
     };
   }
 

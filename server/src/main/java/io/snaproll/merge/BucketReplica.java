@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ final class BucketReplica {
   }
 
   private final MergeContext context;
+  private final Generation generation;
   private final int bucketId;
   private final KeyIndex index;
   private final Merger merger;
@@ -61,6 +63,7 @@ final class BucketReplica {
   private final ChangeLog changeLog;
   private final ChangeTail tail;
   private final BucketSplitter splitter;
+  private final LongAdder staleEventCount = new LongAdder();
 
   /** Whoever clears it ends the task: its thread, or a stop while it waits behind other buckets. */
   private final AtomicBoolean isLargeCompactionQueued = new AtomicBoolean();
@@ -92,7 +95,12 @@ final class BucketReplica {
   private @Nullable IOException indexFailure;
 
   BucketReplica(
-      MergeContext context, int bucketId, KeyIndex index, LongSupplier maxSkipSnapshotId) {
+      MergeContext context,
+      Generation generation,
+      int bucketId,
+      KeyIndex index,
+      LongSupplier maxSkipSnapshotId) {
+    this.generation = generation;
     this.maxSkipSnapshotId = maxSkipSnapshotId;
     this.context = context;
     this.bucketId = bucketId;
@@ -102,11 +110,7 @@ final class BucketReplica {
             ? new OperatorMerger(
                 context.lake(), context.environment(), context.backfillSteps(), bucketId, index)
             : new BucketMerger(
-                context.lake(),
-                context.backfillSteps(),
-                bucketId,
-                index,
-                context.staleEventCount());
+                context.lake(), context.backfillSteps(), bucketId, index, staleEventCount);
     changeLog = new ChangeLog(context.lake(), bucketId);
     entries = merger.getEntries();
     long emptySnapshotId =
@@ -117,7 +121,10 @@ final class BucketReplica {
     splitter = new BucketSplitter(context, bucketId);
     updateBucketCount();
     nextFlushMillis = computeNextMillis(getFlushIntervalMillis());
-    nextCheckpointMillis = computeNextMillis(context.checkpointIntervalMillis());
+    nextCheckpointMillis =
+        generation.isPending()
+            ? Long.MIN_VALUE
+            : computeNextMillis(context.checkpointIntervalMillis());
     missingBytes = index.getMissingBytes();
     if (missingBytes > 0) {
       LOG.atInfo()
@@ -338,7 +345,11 @@ final class BucketReplica {
             merger.isFinished()
                 ? MergeState.FINISHED
                 : merger.hasInput() ? MergeState.HAS_INPUT : MergeState.AWAITING_INPUT;
-        proposeReports(reports);
+        long staleCount = staleEventCount.sumThenReset();
+        if (generation.publishes(range.start().snapshotId())) {
+          context.staleEventCount().add(staleCount);
+          proposeReports(reports);
+        }
         diskBound = entries.getDiskReadCount() > diskReadCount;
         tail.append(range, context.getNowMillis());
         unsealedChangeBytes += range.estimateSizeBytes();
@@ -393,8 +404,10 @@ final class BucketReplica {
       // The first checkpoint of a new bucket uploads every run.
       boolean awaitsDownload =
           missingBytes > 0 && context.lake().getBucketLayout().isPending(bucketId);
-      if (owners.indexOf(context.self()) == 0 && !awaitsDownload) {
-        startCheckpoint();
+      // Whichever owner has the index of a new generation uploads it, if the lake has none.
+      boolean isFirstOwner = owners.indexOf(context.self()) == 0;
+      if ((isFirstOwner || generation.isPending()) && !awaitsDownload) {
+        startCheckpoint(isFirstOwner);
       }
     }
   }
@@ -480,7 +493,13 @@ final class BucketReplica {
         countFlushableBytes() > 0
             || (delaysErasure() && getSnapshotId() >= durableEnd.snapshotId())
             || getSnapshotId() + 1 - durableEnd.snapshotId() >= maxEmptyCount;
-    return isFull() || hasUnflushedOversizedChunk() || (hasWork && nowMillis >= nextFlushMillis);
+    boolean endsGeneration =
+        getSnapshotId() == generation.findLastSnapshotId()
+            && getSnapshotId() >= durableEnd.snapshotId();
+    return isFull()
+        || endsGeneration
+        || hasUnflushedOversizedChunk()
+        || (hasWork && nowMillis >= nextFlushMillis);
   }
 
   /** The checkpoints of an operator bucket also retain the change logs that it reads. */
@@ -494,11 +513,14 @@ final class BucketReplica {
       flushing = false;
       return;
     }
+    ChangeRange published = range.selectAfter(generation.findStartSnapshotId());
     IoTask.submit(
         context.flushExecutor(),
         context.coordinator(),
         () -> {
-          changeLog.write(range);
+          if (published != null) {
+            changeLog.write(published);
+          }
           return () -> {
             durableEnd = range.end();
             onDurable.run();
@@ -588,14 +610,15 @@ final class BucketReplica {
         });
   }
 
-  private void startCheckpoint() {
+  private void startCheckpoint(boolean isFirstOwner) {
     checkpointing = true;
-    IndexCheckpoints checkpoints = new IndexCheckpoints(context.lake(), bucketId);
+    IndexCheckpoints checkpoints = generation.openCheckpoints(bucketId);
     IoTask.submit(
         context.checkpointExecutor(),
         context.coordinator(),
         () -> {
-          if (index.getSnapshotId() > checkpoints.findSnapshotId(Long.MAX_VALUE)) {
+          long storedId = checkpoints.findSnapshotId(Long.MAX_VALUE);
+          if (index.getSnapshotId() > storedId && (isFirstOwner || storedId == 0)) {
             index.checkpoint();
           }
           long sizeBytes = index.estimateEntryBytes();

@@ -24,7 +24,7 @@ final class BucketSplitter {
 
   /** Call it when the lake has a checkpoint of the bucket, whose keys take {@code sizeBytes}. */
   void proposeDueStep(long sizeBytes) {
-    if (proposing) {
+    if (proposing || context.lake().catalog().getRebuild().hasTwoGenerations()) {
       return;
     }
     BucketLayout layout = context.lake().getBucketLayout();

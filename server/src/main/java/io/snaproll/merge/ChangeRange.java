@@ -8,6 +8,7 @@ import io.snaproll.common.ByteWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** All chunks of one bucket from {@code start} to before {@code end}, in order. */
 record ChangeRange(
@@ -79,6 +80,21 @@ record ChangeRange(
             limit,
             chunks.stream().filter(chunk -> chunk.position().isBefore(limit)).toList())
         : this;
+  }
+
+  /** Returns the part of the snapshots after {@code snapshotId}, or null if there is none. */
+  @Nullable ChangeRange selectAfter(long snapshotId) {
+    if (start.snapshotId() > snapshotId) {
+      return this;
+    }
+    if (end.snapshotId() <= snapshotId || end.equals(ChangePosition.startOf(snapshotId + 1))) {
+      return null;
+    }
+    return new ChangeRange(
+        bucketId,
+        ChangePosition.startOf(snapshotId + 1),
+        end,
+        chunks.stream().filter(chunk -> chunk.position().snapshotId() > snapshotId).toList());
   }
 
   boolean hasRowChanges(int shardCount) {

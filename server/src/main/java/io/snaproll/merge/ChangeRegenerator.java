@@ -78,6 +78,7 @@ final class ChangeRegenerator {
       super(
           context,
           factory,
+          new Generation(context.lake(), Generation.ANY),
           bucketId,
           replica -> pipelines.add(new MergePipeline(context, replica, () -> lastSnapshotId)));
     }

@@ -50,7 +50,8 @@ final class ChangeRelay {
     this.feed = feed;
     executor = environment.createExecutor("relay", 1);
     maxTailBytes = BufferLimits.of(environment, lake).replicaBytes();
-    server = new ChangeServer(environment, lake, log, transport, this::openTail);
+    server =
+        new ChangeServer(environment, lake, log, transport, (bucketId, _) -> openTail(bucketId));
   }
 
   void start() {

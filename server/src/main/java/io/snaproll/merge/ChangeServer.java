@@ -18,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +34,11 @@ final class ChangeServer {
   private static final long MAX_INLINE_REPLY_BYTES = 256L << 10;
 
   private static final long MAX_FETCH_BYTES = 1L << 20;
+
+  /** Returns this node's tail that has or will have a bucket's changes of a snapshot, if any. */
+  interface TailFinder {
+    @Nullable ChangeTail findTail(int bucketId, long snapshotId);
+  }
 
   private static final class PendingFetch {
     final Member sender;
@@ -56,18 +60,14 @@ final class ChangeServer {
   private final Lake lake;
   private final LogFollower log;
   private final Transport transport;
-  private final IntFunction<@Nullable ChangeTail> tails;
+  private final TailFinder tails;
   private final int shardCount;
   private final Executor sendExecutor;
   private final Map<Long, PendingFetch> fetchesBySubscriptionId = new LinkedHashMap<>();
   private long lastRequestMillis;
 
   ChangeServer(
-      Environment environment,
-      Lake lake,
-      LogFollower log,
-      Transport transport,
-      IntFunction<@Nullable ChangeTail> tails) {
+      Environment environment, Lake lake, LogFollower log, Transport transport, TailFinder tails) {
     this.environment = environment;
     this.lake = lake;
     this.log = log;
@@ -97,7 +97,7 @@ final class ChangeServer {
     ChangePosition limit = ChangePosition.startOf(fetch.lastSnapshotId() + 1);
     List<ChangeRange> ranges = new ArrayList<>();
     for (BucketRequest bucket : request.buckets()) {
-      ChangeTail tail = tails.apply(bucket.bucketId());
+      ChangeTail tail = tails.findTail(bucket.bucketId(), bucket.position().snapshotId());
       ChangeRange range =
           tail != null && bucket.position().isBefore(limit)
               ? tail.read(bucket.position(), TARGET_REPLY_BYTES / request.buckets().size())
@@ -161,7 +161,7 @@ final class ChangeServer {
     boolean mustRedirect = false;
     for (int i = 0; i < fetch.positions.length; i++) {
       BucketRequest bucket = request.buckets().get(i);
-      ChangeTail tail = tails.apply(bucket.bucketId());
+      ChangeTail tail = tails.findTail(bucket.bucketId(), fetch.positions[i].snapshotId());
       if (tail == null) {
         continue;
       }

@@ -1,6 +1,7 @@
 package io.snaproll.merge;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives key buckets the events of whole snapshots. The coordinator thread owns it. */
@@ -9,11 +10,13 @@ final class EventInput implements PipelineInput {
   private static final int MAX_PREFETCH_ROW_COUNT = 65_536;
 
   private final MergeContext context;
+  private final LongSupplier lastSnapshotId;
   private EventPrefetcher prefetcher;
 
-  EventInput(MergeContext context, long firstSnapshotId) {
+  EventInput(MergeContext context, long firstSnapshotId, LongSupplier lastSnapshotId) {
+    this.lastSnapshotId = lastSnapshotId;
     this.context = context;
-    prefetcher = new EventPrefetcher(context, firstSnapshotId);
+    prefetcher = new EventPrefetcher(context, firstSnapshotId, lastSnapshotId);
   }
 
   @Override
@@ -26,7 +29,7 @@ final class EventInput implements PipelineInput {
     long mergedId = replicas.stream().mapToLong(BucketReplica::getSnapshotId).min().orElseThrow();
     if (mergedId > prefetcher.getTakenSnapshotId()) {
       prefetcher.close();
-      prefetcher = new EventPrefetcher(context, mergedId + 1);
+      prefetcher = new EventPrefetcher(context, mergedId + 1, lastSnapshotId);
     }
     prefetcher.startReads(workers);
     List<SnapshotEvents> snapshots = prefetcher.take();

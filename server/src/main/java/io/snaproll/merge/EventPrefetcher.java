@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,7 @@ final class EventPrefetcher {
   private final MemoryAccount memoryAccount;
   private final Lake lake;
   private final LogFollower log;
+  private final LongSupplier lastSnapshotId;
   private final BufferLimits limits;
   private final MemoryAccount.Reservation largeBatchReservation;
   private final long targetBatchBytes;
@@ -63,7 +65,8 @@ final class EventPrefetcher {
   private boolean readingPack;
   private boolean closed;
 
-  EventPrefetcher(MergeContext context, long firstSnapshotId) {
+  EventPrefetcher(MergeContext context, long firstSnapshotId, LongSupplier lastSnapshotId) {
+    this.lastSnapshotId = lastSnapshotId;
     this.context = context;
     environment = context.environment();
     memoryAccount = context.memoryAccount();
@@ -100,7 +103,10 @@ final class EventPrefetcher {
     List<SnapshotEvents> taken = new ArrayList<>();
     long takenBytes = 0;
     boolean hasStep = false;
-    while (takenBytes < targetBatchBytes && !hasStep && buffered.containsKey(nextTakeSnapshotId)) {
+    while (takenBytes < targetBatchBytes
+        && !hasStep
+        && buffered.containsKey(nextTakeSnapshotId)
+        && nextTakeSnapshotId <= lastSnapshotId.getAsLong()) {
       hasStep = context.backfillSteps().mayHaveStep(nextTakeSnapshotId);
       SnapshotEvents events = buffered.remove(nextTakeSnapshotId);
       taken.add(events);
@@ -120,7 +126,7 @@ final class EventPrefetcher {
     while (!readingPack
         && runningReadCount < MAX_RUNNING_READ_COUNT
         && canAdmit(0)
-        && nextReadSnapshotId <= state.getLatest().id()) {
+        && nextReadSnapshotId <= Math.min(state.getLatest().id(), lastSnapshotId.getAsLong())) {
       // In this order: a snapshot leaves the state only after it has been packed.
       Snapshot snapshot = state.findSnapshot(nextReadSnapshotId);
       Pack pack = state.findPack(nextReadSnapshotId);
@@ -175,7 +181,7 @@ final class EventPrefetcher {
     }
   }
 
-  private void readPack(Executor executor, long firstSnapshotId, long lastSnapshotId) {
+  private void readPack(Executor executor, long firstSnapshotId, long lastPackedId) {
     EventReader reader = packReader;
     IoTask.submit(
         executor,
@@ -184,7 +190,7 @@ final class EventPrefetcher {
           List<SnapshotEvents> batch = new ArrayList<>();
           long batchBytes = 0;
           for (long id = firstSnapshotId;
-              id <= lastSnapshotId && batchBytes < targetBatchBytes;
+              id <= lastPackedId && batchBytes < targetBatchBytes;
               id = findSuccessorId(id)) {
             batch.add(read(reader, id));
             batchBytes += batch.getLast().sizeBytes();
@@ -193,7 +199,7 @@ final class EventPrefetcher {
             readingPack = false;
             nextReadSnapshotId = findSuccessorId(batch.getLast().snapshotId());
             batch.forEach(this::add);
-            if (nextReadSnapshotId > lastSnapshotId) {
+            if (nextReadSnapshotId > lastPackedId) {
               // A reader keeps its last pack in memory.
               packReader = createReader();
             }

@@ -23,9 +23,13 @@ final class HistoryAnchor {
   private HistoryAnchor() {}
 
   static void write(Snapshot latest, Overlay overlay) {
+    write(latest.id(), latest.commitTimeMillis(), overlay);
+  }
+
+  static void write(long snapshotId, long commitTimeMillis, Overlay overlay) {
     ByteWriter writer = new ByteWriter();
-    writer.writeUnsigned(latest.id());
-    writer.writeSigned(latest.commitTimeMillis());
+    writer.writeUnsigned(snapshotId);
+    writer.writeSigned(commitTimeMillis);
     overlay.put(KEY, 0, writer);
   }
 

@@ -27,6 +27,7 @@ import java.util.function.BiFunction;
  *     after each task, and blocks only on the local index, in a small step of the live pipeline
  * @param lazyMergeExecutor for replicas whose lookups wait for the lake
  * @param backfillExecutor for the steps of backfills, which take what queries and commits leave
+ * @param bulkExecutor for a {@link BulkBuild}
  * @param largeCompactionExecutor one thread, so that the disk holds one large temporary file
  */
 record MergeContext(
@@ -48,6 +49,7 @@ record MergeContext(
     Workers replayWorkers,
     Executor lazyMergeExecutor,
     Executor backfillExecutor,
+    Executor bulkExecutor,
     Executor flushExecutor,
     Executor compactionExecutor,
     Executor largeCompactionExecutor,
@@ -113,6 +115,8 @@ record MergeContext(
         environment.createExecutor("merge-lazy", IO_THREAD_COUNT),
         environment.createBackgroundExecutor(
             "merge-backfill", Math.min(environment.processorCount(), IO_THREAD_COUNT)),
+        environment.createBackgroundExecutor(
+            "merge-bulk", BulkBuild.computeThreadCount(environment)),
         environment.createBackgroundExecutor("merge-flush", IO_THREAD_COUNT),
         environment.createMaintenanceExecutor("index-compaction", COMPACTION_THREAD_COUNT),
         environment.createMaintenanceExecutor("index-large-compaction", 1),
@@ -146,6 +150,7 @@ record MergeContext(
         replayWorkers,
         lazyMergeExecutor,
         replayWorkers.mergeExecutor(),
+        bulkExecutor,
         flushExecutor,
         compactionExecutor,
         largeCompactionExecutor,

@@ -50,7 +50,10 @@ final class MergePipeline {
   /** From its first oversized chunk on, a step merges one bucket at a time. */
   private boolean hasOversizedChunks;
 
-  /** {@code lastSnapshotId} is the end of a regeneration, or else {@link ChangeFeed#END_OF_LOG}. */
+  /**
+   * {@code lastSnapshotId} is the end of a regeneration or a generation, or else {@link
+   * ChangeFeed#END_OF_LOG}.
+   */
   MergePipeline(MergeContext context, BucketReplica replica, LongSupplier lastSnapshotId) {
     this.context = context;
     createMillis = context.getNowMillis();
@@ -60,7 +63,7 @@ final class MergePipeline {
     stage = context.lake().getBucketLayout().getStage(replica.getBucketId());
     input =
         stage == 0
-            ? new EventInput(context, replica.getSnapshotId() + 1)
+            ? new EventInput(context, replica.getSnapshotId() + 1, lastSnapshotId)
             : new ExchangeInput(context, stage, replica.getSnapshotId() + 1, lastSnapshotId);
   }
 

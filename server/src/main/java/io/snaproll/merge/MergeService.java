@@ -1,10 +1,14 @@
 package io.snaproll.merge;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.LogFollower;
 import io.snaproll.cluster.OwnMembership;
 import io.snaproll.cluster.Peers;
 import io.snaproll.lake.BucketLayout;
+import io.snaproll.lake.FullRebuild;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.merge.ChangeMessages.RegenerateChunks;
@@ -12,7 +16,6 @@ import io.snaproll.merge.index.KeyIndexFactory;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.Trigger;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,8 +48,13 @@ public final class MergeService implements AutoCloseable {
   private final RowServer rowServer;
   private final VersionServer versionServer;
   private final ChangeRegenerator regenerator;
-  private final Map<Integer, Bucket> bucketsById = new LinkedHashMap<>();
-  private final List<MergePipeline> pipelines = new ArrayList<>();
+  private final Map<Long, KeyGeneration> generationsById = new LinkedHashMap<>();
+  private final BucketGroup<Bucket> operators;
+
+  /** As of the last {@link #advance}, which has created its generations. */
+  private FullRebuild rebuild;
+
+  private int keyBucketCount;
   private boolean starting = true;
   private volatile boolean caughtUp;
   private volatile long missingIndexBytes;
@@ -72,6 +80,13 @@ public final class MergeService implements AutoCloseable {
             cluster, feed, this::executeThenAdvance, checkpointIntervalMillis, maxBucketBytes);
     regenerator =
         new ChangeRegenerator(context.toRegenerationContext(), factory.createScratchFactory());
+    Generation anyGeneration = new Generation(lake, Generation.ANY);
+    operators =
+        new BucketGroup<>(
+            context,
+            anyGeneration,
+            (id, listener) -> new Bucket(context, factory, anyGeneration, id, listener));
+    rebuild = lake.catalog().getRebuild();
     addNewBuckets();
     changeServer =
         new ChangeServer(
@@ -123,41 +138,67 @@ public final class MergeService implements AutoCloseable {
         });
   }
 
-  private void addPipeline(BucketReplica replica) {
-    pipelines.add(new MergePipeline(context, replica, () -> ChangeFeed.END_OF_LOG));
-  }
-
   /** A state that is being loaded publishes its layout before its placement. */
   private void addNewBuckets() {
     int placedCount = log.getState().getMembership().bucketOwners().size();
     BucketLayout layout = lake.getBucketLayout();
-    int count = Math.min(placedCount, layout.countBuckets()) + layout.countOperatorBuckets();
-    if (count > bucketsById.size()) {
-      layout
-          .streamIds()
-          .filter(id -> layout.getPlacementId(id) < placedCount && !bucketsById.containsKey(id))
-          .forEach(this::addBucket);
+    while (keyBucketCount < Math.min(placedCount, layout.countBuckets())) {
+      regenerator.addBucket(keyBucketCount++);
+    }
+    while (operators.listBuckets().size() < layout.countOperatorBuckets()) {
+      int bucketId = BucketLayout.MAX_BUCKET_COUNT + operators.listBuckets().size();
+      operators.addBucket(bucketId);
+      regenerator.addBucket(bucketId);
+    }
+    for (long id : rebuild.listGenerationIds()) {
+      BucketGroup<KeyBucket> buckets =
+          generationsById
+              .computeIfAbsent(id, _ -> new KeyGeneration(context, factory, id))
+              .getBuckets();
+      while (buckets.listBuckets().size() < keyBucketCount) {
+        buckets.addBucket(buckets.listBuckets().size());
+      }
     }
   }
 
-  private void addBucket(int bucketId) {
-    bucketsById.put(bucketId, new Bucket(context, factory, bucketId, this::addPipeline));
-    regenerator.addBucket(bucketId);
+  /** Returns the buckets whose progress this node reports, and whose rows it looks up. */
+  private BucketGroup<KeyBucket> getCurrentKeyBuckets() {
+    return requireNonNull(generationsById.get(rebuild.findCurrentGenerationId())).getBuckets();
   }
 
   /** A sender may learn of a split or a stage before this node does. */
   private @Nullable BucketReplica findReplica(int bucketId) {
-    Bucket bucket = bucketsById.get(bucketId);
+    Bucket bucket = getCurrentKeyBuckets().findBucket(bucketId);
     return bucket == null ? null : bucket.findReplica();
   }
 
-  private @Nullable ChangeTail findTail(int bucketId) {
-    BucketReplica replica = findReplica(bucketId);
-    return replica == null ? null : replica.tail();
+  /** Returns the bucket that publishes the changes of {@code snapshotId}. */
+  private @Nullable Bucket findPublisher(int bucketId, long snapshotId) {
+    if (BucketLayout.isOperator(bucketId)) {
+      return operators.findBucket(bucketId);
+    }
+    KeyGeneration generation =
+        generationsById.get(lake.catalog().getRebuild().findPublisherId(snapshotId));
+    return generation == null ? null : generation.getBuckets().findBucket(bucketId);
+  }
+
+  /** Without a replica of the previous generation, an owner refers its subscribers to the lake. */
+  private @Nullable ChangeTail findTail(int bucketId, long snapshotId) {
+    Bucket bucket = findPublisher(bucketId, snapshotId);
+    BucketReplica replica = bucket == null ? null : bucket.findReplica();
+    if (replica != null) {
+      return replica.tail();
+    }
+    return rebuild.phase() == FullRebuild.Phase.VIEWS
+            && snapshotId <= rebuild.switchSnapshotId()
+            && bucket instanceof KeyBucket keyBucket
+            && keyBucket.isOwned()
+        ? new ChangeTail(bucketId, rebuild.switchSnapshotId())
+        : null;
   }
 
   private void regenerateChunks(RegenerateChunks request) {
-    Bucket bucket = bucketsById.get(request.bucketId());
+    Bucket bucket = findPublisher(request.bucketId(), request.position().snapshotId());
     if (bucket == null) {
       return;
     }
@@ -170,7 +211,7 @@ public final class MergeService implements AutoCloseable {
 
   private void sendSizes(Member sender, OperatorSizes.FetchOperatorSizes request) {
     List<OperatorSizes.BucketSizes> sizes =
-        bucketsById.values().stream()
+        operators.listBuckets().stream()
             .flatMap(bucket -> Stream.ofNullable(bucket.findReplica()))
             .flatMap(replica -> Stream.ofNullable(replica.findOperatorSizes()))
             .toList();
@@ -179,45 +220,53 @@ public final class MergeService implements AutoCloseable {
         .send(sender, new OperatorSizes.FoundOperatorSizes(request.requestId(), sizes));
   }
 
-  private List<Integer> listLazyBucketIds() {
-    return missingIndexBytes == 0
-        ? List.of()
-        : bucketsById.values().stream()
-            .filter(bucket -> bucket.getMissingBytes() > 0)
-            .map(Bucket::getId)
-            .toList();
-  }
-
-  /** Each kind of bucket is added in the order of its ids. */
-  private long[] listSnapshotIds(boolean ofOperators) {
-    return bucketsById.values().stream()
-        .filter(bucket -> BucketLayout.isOperator(bucket.getId()) == ofOperators)
-        .mapToLong(Bucket::getSnapshotId)
-        .toArray();
-  }
-
   private void advance() {
+    rebuild = lake.catalog().getRebuild();
     addNewBuckets();
-    Collection<Bucket> buckets = bucketsById.values();
     changeServer.answerPendingFetches();
     rowServer.answerPendingLookups();
-    buckets.forEach(Bucket::advance);
+    generationsById.values().forEach(generation -> generation.getBuckets().advanceBuckets());
+    operators.advanceBuckets();
     versionServer.answerPendingLookups();
-    MergePipeline.removeDissolved(pipelines);
-    boolean isBucketOpening = buckets.stream().anyMatch(Bucket::isOpening);
-    pipelines.forEach(pipeline -> pipeline.advance(starting, isBucketOpening));
-    missingIndexBytes = buckets.stream().mapToLong(Bucket::getMissingBytes).sum();
-    peers.setMergeProgress(
-        new Peers.MergeProgress(
-            listSnapshotIds(false),
-            listLazyBucketIds(),
-            context.hasIndexFailure(),
-            listSnapshotIds(true),
-            Math.min(
-                Bucket.findMinOperatorSnapshotId(buckets),
-                regenerator.findMinOperatorSnapshotId())));
-    caughtUp = ownMembership.isActingMember() && buckets.stream().noneMatch(Bucket::isLagging);
+    for (KeyGeneration generation : generationsById.values()) {
+      generation.getBuckets().advancePipelines(starting);
+      generation.advanceBuild(caughtUp);
+    }
+    operators.advancePipelines(starting);
+    generationsById
+        .entrySet()
+        .removeIf(entry -> rebuild.hasRetired(entry.getKey()) && entry.getValue().isDeleted());
+    reportProgress();
     starting &= !caughtUp && !peers.getServeProgress(self).hasCaughtUp();
     regenerator.advance();
+  }
+
+  private void reportProgress() {
+    List<Integer> lazyBucketIds = new ArrayList<>();
+    long missingBytes = 0;
+    boolean isLagging = false;
+    for (Bucket bucket :
+        Iterables.concat(getCurrentKeyBuckets().listBuckets(), operators.listBuckets())) {
+      if (bucket.getMissingBytes() > 0) {
+        lazyBucketIds.add(bucket.getId());
+        missingBytes += bucket.getMissingBytes();
+      }
+      isLagging = isLagging || bucket.isLagging();
+    }
+    missingIndexBytes = missingBytes;
+    peers.setMergeProgress(
+        new Peers.MergeProgress(
+            getCurrentKeyBuckets().listSnapshotIds(),
+            lazyBucketIds,
+            context.hasIndexFailure(),
+            operators.listSnapshotIds(),
+            Math.min(
+                Bucket.findMinOperatorSnapshotId(operators.listBuckets()),
+                regenerator.findMinOperatorSnapshotId()),
+            rebuild.generationId(),
+            rebuild.phase() == FullRebuild.Phase.KEY_INDEXES
+                ? requireNonNull(generationsById.get(rebuild.generationId())).listPercents()
+                : new int[0]));
+    caughtUp = ownMembership.isActingMember() && !isLagging;
   }
 }

@@ -110,6 +110,15 @@ final class RowCodec {
     }
   }
 
+  /** Makes {@link #encode} write the texts that have no code yet in full, and no dictionary. */
+  void freezeDictionaries() {
+    for (Field field : fields) {
+      if (field.dictionary() != null) {
+        field.dictionary().freeze();
+      }
+    }
+  }
+
   /** Selects the values that {@link #encode} leaves out. */
   void setMask(Erasure.@Nullable Mask mask) {
     this.mask = mask;
@@ -117,6 +126,17 @@ final class RowCodec {
 
   static long getVersion(byte[] value) {
     return new ByteReader(value).readSigned();
+  }
+
+  /** Orders two values by version, and between equal ones puts a tombstone last. */
+  static int compareVersions(
+      byte[] array, int firstOffset, int firstEnd, int secondOffset, int secondEnd) {
+    ByteReader first = new ByteReader(array, firstOffset);
+    ByteReader second = new ByteReader(array, secondOffset);
+    int order = Long.compare(first.readSigned(), second.readSigned());
+    return order != 0
+        ? order
+        : Boolean.compare(first.position() == firstEnd, second.position() == secondEnd);
   }
 
   static boolean isTombstone(byte[] value) {
@@ -217,6 +237,12 @@ final class RowCodec {
   /** Returns the number of bytes that follow the code of a text. */
   private static int countTextBytes(long code) {
     return code == UUID_CODE ? UuidText.PACKED_BYTES : (int) Math.max(0, code - EMPTY_TEXT_CODE);
+  }
+
+  static boolean hasDictionary(Table table) {
+    boolean[] varchars = flagVarchars(table);
+    return IntStream.range(0, varchars.length)
+        .anyMatch(i -> varchars[i] && !table.keyColumnIndexes().contains(i));
   }
 
   /** Returns whether each column of {@code table} is a VARCHAR. */

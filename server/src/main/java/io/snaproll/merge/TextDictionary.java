@@ -43,6 +43,7 @@ final class TextDictionary {
   private final byte[] @Nullable [] recentTexts = new byte[RECENT_TEXT_COUNT][];
   private final byte[] recentCodes = new byte[RECENT_TEXT_COUNT];
   private int maxTextBytes = MAX_TEXT_BYTES;
+  private int maxSize = MAX_SIZE;
 
   TextDictionary(int tableId, int columnIndex) {
     key = KeyBatch.of(encodeKey(tableId, columnIndex));
@@ -62,6 +63,11 @@ final class TextDictionary {
   void disable() {
     maxTextBytes = -1;
     Arrays.fill(recentTexts, null);
+  }
+
+  /** From now on no further text gets a code. */
+  void freeze() {
+    maxSize = texts.size();
   }
 
   /** Reads the stored texts. Call it once, before any other method. */
@@ -95,7 +101,7 @@ final class TextDictionary {
 
   private int findOrAdd(byte[] text, Overlay overlay) {
     int code = codesByText.getInt(text);
-    if (code != NO_CODE || texts.size() == MAX_SIZE) {
+    if (code != NO_CODE || texts.size() == maxSize) {
       return code;
     }
     add(text);

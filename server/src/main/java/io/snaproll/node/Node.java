@@ -15,6 +15,7 @@ import io.snaproll.merge.ChangeFeed;
 import io.snaproll.merge.ExchangeRetention;
 import io.snaproll.merge.MergeService;
 import io.snaproll.merge.OperatorSizes;
+import io.snaproll.merge.RebuildDriver;
 import io.snaproll.merge.RowLookups;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndexFactory;
@@ -42,6 +43,7 @@ public final class Node {
   private final @Nullable MergeService merge;
   private final @Nullable ServeService serve;
   private final Maintenance maintenance;
+  private final RebuildDriver rebuildDriver;
   private final SchemaRetry schemaRetry;
   private final ShardLocator shardLocator;
   private final SnapshotSelector snapshotSelector;
@@ -159,6 +161,16 @@ public final class Node {
             this::canAnswerRequests,
             () -> hasRole(Role.INGEST) && cluster.health().hasLocalWriteFailure(),
             Readiness.Scope.REQUESTS);
+    rebuildDriver =
+        new RebuildDriver(
+            cluster.environment(),
+            cluster.lake(),
+            cluster.log(),
+            cluster.proposer(),
+            cluster.peers(),
+            cluster.ownMembership(),
+            cluster.bucketOwners(),
+            shardLocator::getVisibleSnapshotId);
     maintenance =
         new Maintenance(
             cluster,
@@ -188,6 +200,7 @@ public final class Node {
     findServe().ifPresent(ServeService::start);
     startupGate.start();
     maintenance.start();
+    rebuildDriver.start();
     new BackfillDriver(
             cluster.environment(),
             cluster.lake(),
@@ -229,6 +242,10 @@ public final class Node {
 
   public RowLookups getRowLookups() {
     return rowLookups;
+  }
+
+  public RebuildDriver getRebuildDriver() {
+    return rebuildDriver;
   }
 
   public Maintenance getMaintenance() {

@@ -163,7 +163,7 @@ final class LayeredScanner {
         term = term.next) {
       block.addPackedCells(term.slotMask, term.cells, 0);
     }
-    block.checkRowCounts();
+    block.checkRowCounts(reader.layout().view());
     int slotMask = block.packCells(buffer);
     block.clear();
     if (slotMask != 0) {

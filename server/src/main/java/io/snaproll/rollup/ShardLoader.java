@@ -202,7 +202,7 @@ public final class ShardLoader {
   private void collectBlock(TableSource.Cursor cursor) {
     block.clear();
     cursor.addTo(block);
-    block.checkRowCounts();
+    block.checkRowCounts(table.layout().view());
     int slotMask = block.packCells(cells);
     if (slotMask != 0) {
       blockCount++;

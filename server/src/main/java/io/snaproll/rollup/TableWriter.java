@@ -172,7 +172,9 @@ final class TableWriter {
         // An excess is at most 2^7 for each row of the group, so it never carries.
         values[index] = addWithCarry(cell[i], values[index], 1, seriesIndex, time, i);
       }
-      if (values[number * cell.length] < 0 && table.base() == null) {
+      if (values[number * cell.length] < 0
+          && table.base() == null
+          && !table.layout().view().allowsNegativeRowCounts()) {
         throw new IllegalStateException(
             "a group of view=%s at time=%d would have row_count=%d"
                 .formatted(table.layout().view().name(), time, values[number * cell.length]));

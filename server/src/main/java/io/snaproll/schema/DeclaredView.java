@@ -45,6 +45,7 @@ final class DeclaredView {
   private final WeakValue<View> view;
   private final Supplier<List<DeclaredView>> parents;
   private final boolean isRenamed;
+  private volatile boolean allowsNegativeRowCounts;
 
   DeclaredView(Ids ids, String name, ViewSource source, @Nullable ViewPlan plan) {
     this.ids = ids;
@@ -142,7 +143,15 @@ final class DeclaredView {
   }
 
   View compileView() {
-    return view.get();
+    View compiled = view.get();
+    if (allowsNegativeRowCounts) {
+      compiled.allowNegativeRowCounts();
+    }
+    return compiled;
+  }
+
+  void allowNegativeRowCounts() {
+    allowsNegativeRowCounts = true;
   }
 
   @Override

@@ -289,6 +289,23 @@ public final class Schema {
     return viewSet;
   }
 
+  /**
+   * Records that the changes of the views below {@code endViewId} may come from two generations of
+   * the key indexes. If the first was wrong, the second can retract a row that such a view lacks,
+   * which must not stop the nodes that build its replacement. It compiles no view.
+   */
+  public void allowNegativeRowCounts(int endViewId) {
+    viewSet.listMaintainedViews().stream()
+        .filter(view -> view.id() < endViewId)
+        .forEach(DeclaredView::allowNegativeRowCounts);
+    CompiledViews compiled = compiledViews.get();
+    if (compiled != null) {
+      compiled.all().stream()
+          .filter(view -> view.id() < endViewId)
+          .forEach(View::allowNegativeRowCounts);
+    }
+  }
+
   /** Lets the collector free the compiled views, except those that a later version has. */
   public synchronized void markSuperseded() {
     isSuperseded = true;

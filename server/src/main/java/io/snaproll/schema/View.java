@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A materialized view: a filter, a grouping and sums over one table or a join of several. The key
  * buckets apply its {@link #scans} to the rows of tables, and the operator buckets its {@link
- * #operators}. Immutable and thread-safe.
+ * #operators}. Thread-safe, and immutable but for {@link #allowNegativeRowCounts}.
  */
 public final class View {
   /**
@@ -59,6 +59,7 @@ public final class View {
   private final int timeDimensionIndex;
   private final boolean hasGroupLimit;
   private final Projection output;
+  private volatile boolean allowsNegativeRowCounts;
 
   private final int renameVersion;
 
@@ -98,6 +99,15 @@ public final class View {
       }
     }
     return -1;
+  }
+
+  void allowNegativeRowCounts() {
+    allowsNegativeRowCounts = true;
+  }
+
+  /** See {@link Schema#allowNegativeRowCounts}. */
+  public boolean allowsNegativeRowCounts() {
+    return allowsNegativeRowCounts;
   }
 
   /** Returns a number that no other view of the lake has, even after this one is dropped. */

@@ -1,10 +1,10 @@
 package io.snaproll.schema;
 
-import java.util.function.Predicate;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -43,7 +43,8 @@ record ViewSet(
   }
 
   ViewSet withGrants(Map<Integer, GrantCompiler.ViewGrant> grants) {
-    return new ViewSet(views, replacementIds, retiredViews, grants, firstRowViewIdsByTableId, nextViewId);
+    return new ViewSet(
+        views, replacementIds, retiredViews, grants, firstRowViewIdsByTableId, nextViewId);
   }
 
   ViewSet removeViews(Predicate<DeclaredView> isRemoved) {

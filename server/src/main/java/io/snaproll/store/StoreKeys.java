@@ -38,7 +38,8 @@ public final class StoreKeys {
           | data/_index/\\d+/%1$s-%2$s
           | data/%4$s/(small|packed/\\d+)/%1$s-%2$s\\.parquet
           | (changelog|checkpoints|rollups)/\\d+/%1$s([-.]\\p{XDigit}+)*
-          | index/\\d+/((manifests|uploads)/%1$s | files/%1$s-\\p{XDigit}{8}-%1$s-%1$s\\.run)
+          | index/(generation-%1$s/)?\\d+/
+            ((manifests|uploads)/%1$s | files/%1$s-\\p{XDigit}{8}-%1$s-%1$s\\.run)
           | iceberg-current/%4$s/data/[-\\w]+\\.parquet
           | iceberg(-current)?/%4$s/metadata/(version-hint\\.text | v\\d+(\\.metadata\\.json|-[^/]+))
           | processes/(sentinel-%3$s | challenge-%2$s-%2$s(-missing)?)

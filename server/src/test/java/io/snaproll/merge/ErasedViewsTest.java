@@ -167,6 +167,7 @@ final class ErasedViewsTest {
         .upload(
             snapshotId,
             erasureCount,
+            0,
             _ -> List.of(new IndexCheckpoints.FileDigest(name, 1, 0)),
             file -> store.put(file.key(), new byte[1]));
   }

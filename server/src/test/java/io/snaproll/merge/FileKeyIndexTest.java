@@ -292,8 +292,8 @@ final class FileKeyIndexTest {
           if (operation.equals("put") && key.contains("/manifests/")) {
             interceptor = (_, _) -> {};
             IndexCheckpoints otherReplica = new IndexCheckpoints(lake, 0);
-            otherReplica.upload(2, 0, _ -> List.of(), _ -> {});
-            otherReplica.upload(3, 0, _ -> List.of(), _ -> {});
+            otherReplica.upload(2, 0, 0, _ -> List.of(), _ -> {});
+            otherReplica.upload(3, 0, 0, _ -> List.of(), _ -> {});
             IndexCheckpoints.listExpiredKeys(lake).forEach(store::delete);
           }
         };

@@ -69,11 +69,20 @@ enum Coverage {
   RESTATEMENT_REFUSAL,
   ANSWER_AFTER_RESTATEMENT,
   DISTINCT_COUNT_OVER_DAYS,
-  JOIN_AT_REBUILT_SNAPSHOT;
+  JOIN_AT_REBUILT_SNAPSHOT,
+  FULL_REBUILD_COMPLETED,
+  FULL_REBUILD_REPEATED,
+  FULL_REBUILD_CANCELLED_AFTER_SWITCH,
+  FULL_REBUILD_CANCELLED_BEFORE_SWITCH;
 
   /** Returns the paths that only the runs with joins reach. */
   static EnumSet<Coverage> listJoinPaths() {
     return EnumSet.range(ANSWER_FROM_JOIN, JOIN_AT_REBUILT_SNAPSHOT);
+  }
+
+  /** Returns the paths that only the runs with full rebuilds reach. */
+  static EnumSet<Coverage> listFullRebuildPaths() {
+    return EnumSet.range(FULL_REBUILD_COMPLETED, FULL_REBUILD_CANCELLED_BEFORE_SWITCH);
   }
 
   /** Returns the paths that only the runs with erasures reach. */

@@ -7,6 +7,7 @@ import io.snaproll.common.CorruptDataException;
 import io.snaproll.common.Json;
 import io.snaproll.common.StoredFormat;
 import io.snaproll.lake.BucketLayout;
+import io.snaproll.lake.FullRebuild;
 import io.snaproll.lake.SnapshotKeys;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -63,6 +64,8 @@ final class DerivedDataCheck implements Storage.Listener {
   public void onDurable(String key, byte[] content) {
     if (key.startsWith("changelog/")) {
       segmentEnds.add(Position.parse(key));
+    } else if (key.startsWith("index/generation-") && key.contains("/manifests/")) {
+      checkGenerationCheckpoint(key);
     } else if (key.startsWith("index/") && key.contains("/manifests/")) {
       scheduler.check(hasSegment(Position.parse(key)), "%s is ahead of the change log", key);
     } else if (key.startsWith("checkpoints/")) {
@@ -72,6 +75,19 @@ final class DerivedDataCheck implements Storage.Listener {
         scheduler.check(damaged, "%s is invalid: %s", key, e);
       }
     }
+  }
+
+  /** A generation writes no change log before it publishes, nor once it is retired. */
+  private void checkGenerationCheckpoint(String key) {
+    long generationId = Long.parseLong(key.split("[/-]", -1)[2]);
+    Position end = Position.parse(key.replaceFirst("generation-\\d+/", ""));
+    FullRebuild rebuild = history.getState().getFullRebuild();
+    boolean isPublished =
+        generationId == rebuild.generationId() && end.snapshotId() > rebuild.switchSnapshotId();
+    scheduler.check(
+        !isPublished || rebuild.hasRetired(generationId) || hasSegment(end),
+        "%s is ahead of the change log",
+        key);
   }
 
   @Override

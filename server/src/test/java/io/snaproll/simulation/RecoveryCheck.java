@@ -49,6 +49,14 @@ final class RecoveryCheck {
         () -> {},
         RECOVERY_TIMEOUT_MICROS,
         "every backfill ends");
+    if (simulation.rebuilds.checkRebuild().hasTwoGenerations()) {
+      waitUntil(
+          () -> !simulation.history.getState().getFullRebuild().hasTwoGenerations(),
+          () -> {},
+          RECOVERY_TIMEOUT_MICROS,
+          "the rebuild ends");
+      simulation.rebuilds.checkRebuild();
+    }
     if (simulation.history.getState().getErasures().count() > 0) {
       checkErasureEnds();
     }

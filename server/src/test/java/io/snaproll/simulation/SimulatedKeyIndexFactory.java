@@ -8,6 +8,7 @@ import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.KeyIndexFactory;
 import io.snaproll.merge.index.Overlay;
+import io.snaproll.merge.index.SortedEntries;
 import java.io.IOException;
 
 /**
@@ -34,16 +35,27 @@ final class SimulatedKeyIndexFactory implements KeyIndexFactory {
     diskReadCount = scheduler.drawChance(0.3) ? 1 : 0;
   }
 
-  private SimulatedKeyIndexFactory(SimulatedKeyIndexFactory parent) {
+  private SimulatedKeyIndexFactory(SimulatedKeyIndexFactory parent, KeyIndexFactory delegate) {
     scheduler = parent.scheduler;
     disk = parent.disk;
-    delegate = parent.delegate.createScratchFactory();
+    this.delegate = delegate;
     diskReadCount = parent.diskReadCount;
   }
 
   @Override
   public KeyIndexFactory createScratchFactory() {
-    return new SimulatedKeyIndexFactory(this);
+    return new SimulatedKeyIndexFactory(this, delegate.createScratchFactory());
+  }
+
+  @Override
+  public KeyIndexFactory createGenerationFactory(long generationId) {
+    return new SimulatedKeyIndexFactory(this, delegate.createGenerationFactory(generationId));
+  }
+
+  @Override
+  public void createInBulk(int bucketId, long snapshotId, SortedEntries entries)
+      throws IOException {
+    delegate.createInBulk(bucketId, snapshotId, entries);
   }
 
   @Override

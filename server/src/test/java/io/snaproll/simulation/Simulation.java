@@ -18,6 +18,7 @@ final class Simulation implements AutoCloseable {
   private static final double READER_SCENARIO_RATE = 0.2;
   private static final long HOLD_INTERVAL_MICROS = 2 * Scheduler.SECOND;
   private static final long SCHEMA_CHANGE_INTERVAL_MICROS = 2 * Scheduler.SECOND;
+  private static final long REBUILD_INTERVAL_MICROS = 3 * Scheduler.SECOND;
   private static final long ERASURE_INTERVAL_MICROS = 3 * Scheduler.SECOND;
 
   /** The outcome of a run without a violation. */
@@ -38,6 +39,7 @@ final class Simulation implements AutoCloseable {
   final HoldClients holds;
   final SchemaClients schemas;
   final ErasureClients erasures;
+  final RebuildClients rebuilds;
   final FaultInjector faults;
   final List<Machine> machines = new ArrayList<>();
   private final List<Disk> disks = new ArrayList<>();
@@ -53,6 +55,7 @@ final class Simulation implements AutoCloseable {
     holds = new HoldClients(this);
     schemas = new SchemaClients(this);
     erasures = new ErasureClients(this);
+    rebuilds = new RebuildClients(this);
     faults = new FaultInjector(this);
     history = new History(scheduler, scenario, storage, writes::checkCommit);
     derivedData = new DerivedDataCheck(scheduler, history, storage, machines);
@@ -85,7 +88,15 @@ final class Simulation implements AutoCloseable {
    * runs get their first operator buckets from a schema change, and a quarter have erasures.
    */
   static Result runWithJoins(long seed, boolean printsTrace) {
-    Scheduler scheduler = new Scheduler(seed, printsTrace);
+    return runWithJoins(new Scheduler(seed, printsTrace), false);
+  }
+
+  /** Like {@link #runWithJoins(long, boolean)}, with full rebuilds. */
+  static Result runWithRebuilds(long seed, boolean printsTrace) {
+    return runWithJoins(new Scheduler(seed, printsTrace), true);
+  }
+
+  private static Result runWithJoins(Scheduler scheduler, boolean hasRebuilds) {
     boolean startsWithJoins = scheduler.drawChance(0.67);
     boolean hasErasures = scheduler.drawChance(0.25);
     int budget = scheduler.drawElement(List.of(0, 4, 16));
@@ -104,6 +115,9 @@ final class Simulation implements AutoCloseable {
       }
       if (hasErasures) {
         simulation.startErasures();
+      }
+      if (hasRebuilds) {
+        simulation.repeatDuringFaults(REBUILD_INTERVAL_MICROS, simulation.rebuilds::sendRequest);
       }
       return simulation.run();
     }

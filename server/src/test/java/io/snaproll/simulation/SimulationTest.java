@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SimulationTest {
   private static final String DEFAULT_SEEDS = "1..300";
   private static final String DEFAULT_ERASURE_SEEDS = "1..64";
+  private static final String DEFAULT_REBUILD_SEEDS = "1..60";
   private static final String DEFAULT_JOIN_SEEDS = "1..150";
 
   @Test
@@ -24,7 +25,8 @@ class SimulationTest {
       assertThat(runner.getSeedCounts())
           .containsOnlyKeys(
               Sets.difference(
-                  EnumSet.complementOf(Coverage.listErasurePaths()), Coverage.listJoinPaths()));
+                  EnumSet.complementOf(Coverage.listErasurePaths()),
+                  Sets.union(Coverage.listJoinPaths(), Coverage.listFullRebuildPaths())));
       assertThat(runner.getOverlappingPairs())
           .containsAll(
               Sets.filter(
@@ -65,6 +67,19 @@ class SimulationTest {
     if (range.equals(DEFAULT_JOIN_SEEDS)) {
       assertThat(runner.getSeedCounts())
           .containsKeys(Coverage.listJoinPaths().toArray(Coverage[]::new));
+    }
+  }
+
+  @Test
+  void keepsPromisesWithRebuilds() {
+    String range = System.getProperty(SeedRunner.SEEDS_PROPERTY, DEFAULT_REBUILD_SEEDS);
+    SeedRunner runner =
+        SeedRunner.run("keepsPromisesWithRebuilds", Simulation::runWithRebuilds, range);
+
+    assertThat(runner.formatFailures()).isEmpty();
+    if (range.equals(DEFAULT_REBUILD_SEEDS)) {
+      assertThat(runner.getSeedCounts())
+          .containsKeys(Coverage.FULL_REBUILD_COMPLETED, Coverage.FULL_REBUILD_REPEATED);
     }
   }
 

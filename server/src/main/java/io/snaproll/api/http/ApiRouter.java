@@ -146,6 +146,8 @@ public final class ApiRouter {
     PlacementEndpoints placement =
         new PlacementEndpoints(cluster.lake(), cluster.log(), cluster.proposer(), cluster.peers());
     UpgradeEndpoint upgrades = new UpgradeEndpoint(cluster.proposer(), log::getState);
+    RebuildEndpoints rebuilds =
+        new RebuildEndpoints(lake.catalog(), log, cluster.proposer(), node.getRebuildDriver());
     RowEndpoint rows =
         new RowEndpoint(
             cluster.lake(), cluster.log(), node.getRowLookups(), node.getSnapshotSelector());
@@ -297,6 +299,9 @@ public final class ApiRouter {
             new Route(
                 PUT, "/v1/placement", ADMINISTER, (request, _) -> placement.setReplicas(request)),
             new Route(POST, "/v1/upgrade", ADMINISTER, (_, _) -> upgrades.raiseFeatureLevel()),
+            new Route(POST, "/v1/rebuild", ADMINISTER, (_, _) -> rebuilds.startRebuild()),
+            new Route(GET, "/v1/rebuild", ADMINISTER, (_, _) -> rebuilds.getRebuild()),
+            new Route(DELETE, "/v1/rebuild", ADMINISTER, (_, _) -> rebuilds.cancelRebuild()),
             new Route(
                 GET,
                 "/v1/status",

@@ -24,7 +24,13 @@ import java.util.function.Supplier;
 public record TableScan(Lake lake, Supplier<LakeState> stateSupplier, List<Integer> tableIds) {
   /** Blocks on the store. The state has reached {@code lastSnapshotId}. */
   public void readEvents(long lastSnapshotId, BatchConsumer consumer) throws IOException {
-    long snapshotId = findFirstSnapshotId();
+    readEvents(findFirstSnapshotId(), lastSnapshotId, consumer);
+  }
+
+  /** Like {@link #readEvents(long, BatchConsumer)}, without the earlier snapshots. */
+  public void readEvents(long firstSnapshotId, long lastSnapshotId, BatchConsumer consumer)
+      throws IOException {
+    long snapshotId = firstSnapshotId;
     while (snapshotId <= lastSnapshotId) {
       Interrupts.checkNotInterrupted();
       LakeState state = stateSupplier.get();
@@ -65,11 +71,10 @@ public record TableScan(Lake lake, Supplier<LakeState> stateSupplier, List<Integ
         EventFileReader reader = new EventFileReader(lake, slice.file(), content);
         for (RowGroup rowGroup : reader.getRowGroups()) {
           EventFileReader.Rows rows = reader.decode(List.of(rowGroup));
-          consumer.accept(
-              rows.batch()
-                  .copyRows(
-                      PackedFileCursor.findLowerBound(rows.origins(), firstId),
-                      PackedFileCursor.findLowerBound(rows.origins(), lastId + 1)));
+          int start = PackedFileCursor.findLowerBound(rows.origins(), firstId);
+          int end = PackedFileCursor.findLowerBound(rows.origins(), lastId + 1);
+          RowBatch batch = rows.batch();
+          consumer.accept(end - start == batch.rowCount() ? batch : batch.copyRows(start, end));
         }
       }
     }

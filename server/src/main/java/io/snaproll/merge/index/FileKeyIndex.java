@@ -1,6 +1,7 @@
 package io.snaproll.merge.index;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.common.collect.Maps;
@@ -64,6 +65,7 @@ final class FileKeyIndex implements KeyIndex {
       Lake lake,
       int bucketId,
       Path directory,
+      IndexCheckpoints checkpoints,
       DirectoryCache directoryCache,
       DownloadSettings downloadSettings) {
     this.downloadSettings = downloadSettings;
@@ -71,7 +73,7 @@ final class FileKeyIndex implements KeyIndex {
     this.lake = lake;
     this.bucketId = bucketId;
     this.directory = directory;
-    checkpoints = new IndexCheckpoints(lake, bucketId);
+    this.checkpoints = checkpoints;
     initialErasureCount = lake.catalog().getErasures().countRequired();
   }
 
@@ -138,6 +140,26 @@ final class FileKeyIndex implements KeyIndex {
     loadDirectories(Tier.SMALL);
   }
 
+  /** Gives an empty index its first run, which has {@code entries}. */
+  void writeInBulk(long snapshotId, SortedEntries entries) throws IOException {
+    checkState(getSnapshotId() == 0, "bucket_id=%s is not empty", bucketId);
+    Range range = new Range(0, snapshotId);
+    createRun(
+        RunName.ofCompleteRun(range),
+        file -> {
+          try (RunWriter writer =
+              new RunWriter(
+                  file, getIdentity(range), entries.estimateCount(), entries.estimateBytes())) {
+            writer.setErasure(initialErasureCount, null);
+            writer.setBulkSnapshotId(snapshotId);
+            while (entries.advance()) {
+              writer.append(entries);
+            }
+            writer.finish();
+          }
+        });
+  }
+
   @Override
   public int getErasureCount() {
     Run first = runSet.findFirstRun();
@@ -176,6 +198,7 @@ final class FileKeyIndex implements KeyIndex {
       checkpoints.upload(
           lease.runs.getLast().range().lastSnapshotId(),
           lease.runs.getFirst().footer().erasureCount(),
+          lease.runs.getFirst().footer().bulkSnapshotId(),
           storedRuns -> CheckpointPlan.selectRuns(storedRuns, List.copyOf(runs.keySet())),
           file -> {
             Run run = Objects.requireNonNull(runs.get(file.digest()));
@@ -287,6 +310,7 @@ final class FileKeyIndex implements KeyIndex {
         RunName.ofCompleteRun(range),
         file -> {
           try (RunWriter writer = new RunWriter(file, getIdentity(range), entryCount, entryBytes)) {
+            writer.setBulkSnapshotId(inputs.getFirst().footer().bulkSnapshotId());
             if (erasure == null) {
               writer.setErasure(inputs.getFirst().footer().erasureCount(), null);
             } else {
@@ -336,7 +360,9 @@ final class FileKeyIndex implements KeyIndex {
   }
 
   private void download(Manifest manifest, long maxDownloadBytes) throws IOException {
-    if (manifest.erasureCount() < getErasureCount()) {
+    Run first = runSet.findFirstRun();
+    if (manifest.erasureCount() < getErasureCount()
+        || (first != null && !first.footer().bulkSnapshotId().equals(manifest.bulkSnapshotId()))) {
       return;
     }
     List<StoredFile> files = new ArrayList<>();

@@ -5,6 +5,7 @@ import io.snaproll.common.CorruptDataException;
 import io.snaproll.common.Json;
 import io.snaproll.common.StoredFormat;
 import io.snaproll.lake.BucketLayout;
+import io.snaproll.lake.FullRebuild;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.store.ObjectStore;
@@ -17,19 +18,25 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The incremental checkpoints of one bucket's key index, below {@code index/<bucket>/}. An upload
- * writes its manifest to {@code uploads/}, which keeps expiry away from the files that it reuses,
- * then its new files to {@code files/}, and last the manifest to {@code manifests/}. Every name
- * starts with the snapshot id of the upload that created it. Thread-safe; every method blocks.
+ * The incremental checkpoints of one bucket's key index, below {@code index/<bucket>/}, or {@code
+ * index/generation-<id>/<bucket>/} from the first {@link FullRebuild} on. An upload writes its
+ * manifest to {@code uploads/}, which keeps expiry away from the files that it reuses, then its new
+ * files to {@code files/}, and last the manifest to {@code manifests/}. Every name starts with the
+ * snapshot id of the upload that created it. Thread-safe; every method blocks.
  */
 public final class IndexCheckpoints {
   private static final Logger LOG = LoggerFactory.getLogger(IndexCheckpoints.class);
   private static final StoredFormat FORMAT = new StoredFormat("index-checkpoint", 2);
+  private static final String PREFIX = "index/";
+  private static final Pattern KEY =
+      Pattern.compile("index/(?:generation-(\\d{16})/)?(\\d{1,9})/.*");
   private static final int RETAINED_COUNT = 2;
   private static final int ERASURE_CHECK_ATTEMPT_COUNT = 3;
 
@@ -38,10 +45,16 @@ public final class IndexCheckpoints {
 
   public record StoredFile(String key, FileDigest digest) {}
 
-  /** {@code erasureCount} is absent in release 1. */
+  /** {@code erasureCount} is absent in release 1. See {@link RunLayout.Footer} for both. */
   public record Manifest(
-      String lakeId, int bucketId, long snapshotId, List<StoredFile> files, Integer erasureCount) {
+      String lakeId,
+      int bucketId,
+      long snapshotId,
+      List<StoredFile> files,
+      Integer erasureCount,
+      Long bulkSnapshotId) {
     public Manifest {
+      bulkSnapshotId = Objects.requireNonNullElse(bulkSnapshotId, 0L);
       erasureCount = Objects.requireNonNullElse(erasureCount, 0);
     }
   }
@@ -60,27 +73,55 @@ public final class IndexCheckpoints {
   private final ObjectStore store;
   private final String lakeId;
   private final int bucketId;
+  private final long generationId;
   private final String manifestPrefix;
   private final String uploadPrefix;
   private final String filePrefix;
 
+  /** Addresses those of the current generation. */
   public IndexCheckpoints(Lake lake, int bucketId) {
+    this(lake, bucketId, lake.catalog().getRebuild().findCurrentGenerationId());
+  }
+
+  /** An operator bucket has no generations. */
+  public IndexCheckpoints(Lake lake, int bucketId, long generationId) {
+    this.generationId = generationId;
     this.bucketId = bucketId;
     this.lake = lake;
     store = lake.store();
     lakeId = lake.config().findOriginId();
-    manifestPrefix = "index/" + bucketId + "/manifests/";
-    uploadPrefix = "index/" + bucketId + "/uploads/";
-    filePrefix = "index/" + bucketId + "/files/";
+    String prefix =
+        generationId == 0 || BucketLayout.isOperator(bucketId)
+            ? PREFIX + bucketId
+            : PREFIX + "generation-" + SnapshotKeys.format(generationId) + "/" + bucketId;
+    manifestPrefix = prefix + "/manifests/";
+    uploadPrefix = prefix + "/uploads/";
+    filePrefix = prefix + "/files/";
   }
 
   /** Returns the keys that neither a bucket's newest two checkpoints nor a later upload needs. */
   public static List<String> listExpiredKeys(Lake lake) throws IOException {
     List<String> keys = new ArrayList<>();
+    FullRebuild rebuild = lake.catalog().getRebuild();
     for (int bucketId : lake.getBucketLayout().streamIds().toArray()) {
-      new IndexCheckpoints(lake, bucketId).collectExpiredKeys(keys);
+      for (long id :
+          BucketLayout.isOperator(bucketId) ? List.of(0L) : rebuild.listGenerationIds()) {
+        new IndexCheckpoints(lake, bucketId, id).collectExpiredKeys(keys);
+      }
+    }
+    if (rebuild.generationId() > 0) {
+      SnapshotKeys.list(lake.store(), PREFIX).stream()
+          .filter(key -> isRetired(key, rebuild))
+          .forEach(keys::add);
     }
     return keys;
+  }
+
+  private static boolean isRetired(String key, FullRebuild rebuild) {
+    Matcher matcher = KEY.matcher(key);
+    return matcher.matches()
+        && !BucketLayout.isOperator(Integer.parseInt(matcher.group(2)))
+        && rebuild.hasRetired(Long.parseLong(Objects.requireNonNullElse(matcher.group(1), "0")));
   }
 
   /** Returns whether an object that may have erased values awaits its deletion. */
@@ -157,10 +198,11 @@ public final class IndexCheckpoints {
   public void upload(
       long snapshotId,
       int erasureCount,
+      long bulkSnapshotId,
       UnaryOperator<List<FileDigest>> selector,
       Uploader uploader)
       throws IOException {
-    Map<FileDigest, StoredFile> reusable = findReusableFiles(erasureCount);
+    Map<FileDigest, StoredFile> reusable = findReusableFiles(erasureCount, bulkSnapshotId);
     String name = SnapshotKeys.format(snapshotId);
     List<StoredFile> files = new ArrayList<>();
     for (FileDigest digest : selector.apply(List.copyOf(reusable.keySet()))) {
@@ -168,7 +210,9 @@ public final class IndexCheckpoints {
       files.add(reusable.getOrDefault(digest, new StoredFile(key, digest)));
     }
     byte[] manifest =
-        Json.encode(FORMAT, new Manifest(lakeId, bucketId, snapshotId, files, erasureCount));
+        Json.encode(
+            FORMAT,
+            new Manifest(lakeId, bucketId, snapshotId, files, erasureCount, bulkSnapshotId));
     store.put(uploadPrefix + name, manifest);
     for (StoredFile file : files) {
       if (!reusable.containsKey(file.digest())) {
@@ -221,18 +265,21 @@ public final class IndexCheckpoints {
     BucketLayout layout = lake.getBucketLayout();
     return bucketId < layout.initialCount() || BucketLayout.isOperator(bucketId)
         ? null
-        : new IndexCheckpoints(lake, layout.getParentId(bucketId));
+        : new IndexCheckpoints(lake, layout.getParentId(bucketId), generationId);
   }
 
   private long limitToSplit(long snapshotId) {
     return Math.min(snapshotId, lake.getBucketLayout().getStartSnapshotId(bucketId));
   }
 
-  private Map<FileDigest, StoredFile> findReusableFiles(int erasureCount) throws IOException {
+  private Map<FileDigest, StoredFile> findReusableFiles(int erasureCount, long bulkSnapshotId)
+      throws IOException {
     Map<FileDigest, StoredFile> reusable = new LinkedHashMap<>();
     String key = findManifestKey(Long.MAX_VALUE);
     Manifest newest = key == null ? null : readManifest(key);
-    if (newest != null && newest.erasureCount() == erasureCount) {
+    if (newest != null
+        && newest.erasureCount() == erasureCount
+        && newest.bulkSnapshotId() == bulkSnapshotId) {
       Set<String> existingKeys = new HashSet<>(store.list(filePrefix));
       for (StoredFile file : newest.files()) {
         if (existingKeys.contains(file.key())) {

@@ -13,6 +13,15 @@ public interface KeyIndexFactory extends AutoCloseable {
   /** Deletes the local index if it exists, so that the next {@link #open} returns an empty one. */
   void destroy(int bucketId) throws IOException;
 
+  /** Replaces the local index with one that has {@code entries} at {@code snapshotId}. */
+  void createInBulk(int bucketId, long snapshotId, SortedEntries entries) throws IOException;
+
+  /**
+   * Returns the factory of a later generation of the key buckets, which closes with this one. This
+   * one has generation 0 and the operator buckets; see {@link io.snaproll.lake.FullRebuild}.
+   */
+  KeyIndexFactory createGenerationFactory(long generationId);
+
   /** Returns a factory of separate indexes for replays of the past, which closes with this one. */
   KeyIndexFactory createScratchFactory();
 

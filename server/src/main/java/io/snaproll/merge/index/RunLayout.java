@@ -72,6 +72,10 @@ final class RunLayout {
    * {@code checksum} is derived from those of all blocks, and identifies the content. {@code
    * erasureCount} matters only in the first run, and is absent in release 1. {@code keyTags} are
    * those of its entries (see {@link IndexScan}), and are absent up to release 3.
+   *
+   * @param bulkSnapshotId in the first run, the snapshot up to which the index was built in bulk; 0
+   *     if it was merged from the start. The two ways give texts other codes, so a run continues
+   *     only a chain with the same value.
    */
   record Footer(
       Identity identity,
@@ -80,8 +84,10 @@ final class RunLayout {
       long entryBytes,
       int checksum,
       Integer erasureCount,
-      Long keyTags) {
+      Long keyTags,
+      Long bulkSnapshotId) {
     Footer {
+      bulkSnapshotId = Objects.requireNonNullElse(bulkSnapshotId, 0L);
       keyTags = Objects.requireNonNullElse(keyTags, IndexScan.ALL_KEY_TAGS);
       erasureCount = Objects.requireNonNullElse(erasureCount, 0);
     }

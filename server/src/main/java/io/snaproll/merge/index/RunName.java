@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 record RunName(Range range, @Nullable String objectKey, int localBlockCount) {
   private static final Pattern PARTIAL_NAME =
-      Pattern.compile("(index_\\d+_files_\\d{16}-\\p{XDigit}{8}-(.+))\\.(1?\\d{1,9})\\.partial");
+      Pattern.compile(
+          "(index_(?:generation-\\d{16}_)?\\d+_files_\\d{16}-\\p{XDigit}{8}-(.+))\\.(1?\\d{1,9})\\.partial");
 
   static RunName ofCompleteRun(Range range) {
     return new RunName(range, null, Integer.MAX_VALUE);

@@ -43,6 +43,7 @@ final class RunWriter implements AutoCloseable {
   private long keyTags;
   private int checksum;
   private int erasureCount;
+  private long bulkSnapshotId;
   private KeyIndex.@Nullable Rewriter rewriter;
 
   /** The limits size the directory; the run may have fewer entries. */
@@ -59,6 +60,10 @@ final class RunWriter implements AutoCloseable {
   void setErasure(int newErasureCount, KeyIndex.@Nullable Rewriter newRewriter) {
     erasureCount = newErasureCount;
     rewriter = newRewriter;
+  }
+
+  void setBulkSnapshotId(long snapshotId) {
+    bulkSnapshotId = snapshotId;
   }
 
   /** Appends the current entry of {@code cursor}. */
@@ -93,7 +98,14 @@ final class RunWriter implements AutoCloseable {
         Json.encode(
             RunLayout.FORMAT,
             new Footer(
-                identity, blockCount, entryCount, entryBytes, checksum, erasureCount, keyTags));
+                identity,
+                blockCount,
+                entryCount,
+                entryBytes,
+                checksum,
+                erasureCount,
+                keyTags,
+                bulkSnapshotId));
     blocks.writeRaw(footer, 0, footer.length);
     writeInt(footer.length);
     flushSlots();

@@ -137,17 +137,13 @@ public final class NodeProcess {
               options.dataDirectory(), lake, DownloadSettings.create(environment));
       RollupStorage rollupStorage =
           RollupStorage.create(options.dataDirectory(), environment.heapBytes());
+      Cluster cluster = new Cluster(environment, transport, lake, self, listener.grantLease());
       // No erasure would reach the files of a role that this node no longer has.
       indexFactory.deleteUnusedIndexes(self.hasRole(Member.Role.MERGE));
       if (!self.hasRole(Member.Role.SERVE)) {
         rollupStorage.deleteSegments();
       }
-      node =
-          new Node(
-              new Cluster(environment, transport, lake, self, listener.grantLease()),
-              indexFactory,
-              rollupStorage,
-              schedule);
+      node = new Node(cluster, indexFactory, rollupStorage, schedule);
       checkLakeIsWritable(node.getCluster(), writeCheck);
       node.getCluster().shareSentinels(store);
       NodeMetrics metrics = new NodeMetrics(node, options.dataDirectory(), registry);

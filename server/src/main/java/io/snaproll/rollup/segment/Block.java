@@ -3,6 +3,7 @@ package io.snaproll.rollup.segment;
 import static com.google.common.math.LongMath.saturatedAdd;
 
 import io.snaproll.common.ByteWriter;
+import io.snaproll.schema.View;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
@@ -132,11 +133,12 @@ public final class Block {
   }
 
   /** Checks the invariant of a block that has all terms of its cells. */
-  public void checkRowCounts() {
+  public void checkRowCounts(View view) {
     for (int slots = slotMask; slots != 0; slots &= slots - 1) {
       long rowCount = cells[Integer.numberOfTrailingZeros(slots) * width];
-      if (rowCount < 0) {
-        throw new IllegalStateException("a stored group has row_count=" + rowCount);
+      if (rowCount < 0 && !view.allowsNegativeRowCounts()) {
+        throw new IllegalStateException(
+            "a stored group of view=%s has row_count=%d".formatted(view, rowCount));
       }
     }
   }

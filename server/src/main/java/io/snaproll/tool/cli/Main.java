@@ -33,6 +33,7 @@ import picocli.CommandLine.ScopeType;
       SourceCommand.class,
       DrainCommand.class,
       ReplicasCommand.class,
+      RebuildCommand.class,
       UpgradeCommand.class,
       VerifyCommand.class,
       DiffCommand.class,

@@ -62,8 +62,14 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
 
   private final Disk disk;
   private final Lake lake;
+  private final long generationId;
 
   public MemoryKeyIndexFactory(Disk disk, Lake lake) {
+    this(disk, lake, 0);
+  }
+
+  private MemoryKeyIndexFactory(Disk disk, Lake lake, long generationId) {
+    this.generationId = generationId;
     this.disk = disk;
     this.lake = lake;
   }
@@ -81,6 +87,21 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
   @Override
   public void destroy(int bucketId) {
     disk.volumes.remove(bucketId);
+  }
+
+  @Override
+  public void createInBulk(int bucketId, long snapshotId, SortedEntries entries)
+      throws IOException {
+    State state = decodeState(snapshotId, new byte[0]);
+    while (entries.advance()) {
+      state.rows().put(entries.copyKey(), entries.copyValue());
+    }
+    disk.volumes.put(bucketId, new Volume(lake.config().lakeId(), state));
+  }
+
+  @Override
+  public KeyIndexFactory createGenerationFactory(long generationId) {
+    return new MemoryKeyIndexFactory(new Disk(), lake, generationId);
   }
 
   @Override
@@ -194,7 +215,7 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
 
     @Override
     public void restore(long maxSnapshotId, long maxDownloadBytes) throws IOException {
-      IndexCheckpoints checkpoints = new IndexCheckpoints(lake, bucketId);
+      IndexCheckpoints checkpoints = new IndexCheckpoints(lake, bucketId, generationId);
       checkpoints.restore(
           maxSnapshotId,
           manifest -> {
@@ -222,9 +243,10 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
                 writer.writeBytes(value);
               });
       byte[] content = writer.toByteArray();
-      new IndexCheckpoints(lake, bucketId)
+      new IndexCheckpoints(lake, bucketId, generationId)
           .upload(
               state.snapshotId(),
+              0,
               0,
               _ -> List.of(computeDigest(content)),
               file -> lake.store().put(file.key(), content));
