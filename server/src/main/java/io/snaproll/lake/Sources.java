@@ -47,7 +47,7 @@ public record Sources(List<SourceState> states, List<SourceGap> gaps) {
   }
 
   public @Nullable SourceGap findGap(View view, long snapshotId) {
-    return findGap(listTableIds(view), view.id(), snapshotId);
+    return gaps.isEmpty() ? null : findGap(listTableIds(view), view.id(), snapshotId);
   }
 
   public @Nullable SourceGap findTableGap(int tableId, long snapshotId) {

@@ -255,6 +255,24 @@ public final class Shard {
             .sum();
   }
 
+  /**
+   * Returns an upper bound of the series that the table of {@code filter} has at a snapshot. It is
+   * Integer.MAX_VALUE unless the table is on the heap and the snapshot is readable.
+   */
+  public int findMaxSeriesCount(SeriesFilter filter, long snapshotId) {
+    // A snapshot that is readable before and after has all its series in the table in between.
+    if (!canRead(snapshotId)) {
+      return Integer.MAX_VALUE;
+    }
+    int seriesCount =
+        findSlot(filter.view(), filter.totals()) instanceof Table table
+                && table.base() == null
+                && table.canUndoTo(snapshotId)
+            ? table.dictionary().catalog().seriesCount()
+            : Integer.MAX_VALUE;
+    return canRead(snapshotId) ? seriesCount : Integer.MAX_VALUE;
+  }
+
   /** Returns the segments that the tables map. */
   public List<Segment> listSegments() {
     return listSlots().stream()

@@ -10,6 +10,8 @@ import io.snaproll.rollup.SeriesSelection;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.TopSeriesSelector;
 import io.snaproll.runtime.WorkLimits;
+import io.snaproll.schema.ColumnType;
+import io.snaproll.schema.View;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PointQuery {
   private static final int MAX_EXAMINED_SERIES_COUNT = 1_024;
+  private static final int MIN_EXPENSIVE_SERIES_COUNT = 64;
 
   private final Query query;
   private final SeriesFilter filter;
@@ -36,13 +39,14 @@ public final class PointQuery {
       Query query,
       SeriesFilter filter,
       DimensionValue[] listedValues,
-      SeriesSelection[] selections) {
+      SeriesSelection[] selections,
+      boolean complete) {
     this.query = query;
     this.filter = filter;
     this.selections = selections;
     this.listedValues = listedValues;
     listedDimension = filter.indexedDimension();
-    complete = listedValues.length == filter.values().length;
+    this.complete = complete;
     int count = 0;
     for (SeriesSelection selection : selections) {
       count += selection.series().length;
@@ -65,9 +69,11 @@ public final class PointQuery {
     if (query.options().csv()
         || query.shape().repeatsRows()
         || query.view().findRowKey() != null
-        || (totals == null && !filter.listsShardValues())
         || (!hasOneShardValue && Math.max(1, values.length) > maxSeriesCount)) {
       return null;
+    }
+    if (totals == null && !filter.listsShardValues()) {
+      return planSmallView(query, filter, shards, snapshotId, maxSeriesCount);
     }
     Shard[] sources = new Shard[filter.indexedDimension() < 0 ? 1 : values.length];
     if (totals != null) {
@@ -87,13 +93,41 @@ public final class PointQuery {
     if (selections == null) {
       return null;
     }
-    PointQuery plan = new PointQuery(query, filter, values, selections);
+    PointQuery plan =
+        new PointQuery(query, filter, values, selections, values.length == filter.values().length);
     boolean isCheap =
         plan.seriesCount <= maxSeriesCount
             || (hasOneShardValue
                 && QueryCost.isCheapForOneShardValue(
                     query, plan.seriesCount, selections[0].reader().countTimeBuckets()));
     return isCheap ? plan : null;
+  }
+
+  /**
+   * Plans a query over all shards of a view that has few series, such as one by region. A shard
+   * column of type BIGINT is taken for an id, which has many values.
+   */
+  private static @Nullable PointQuery planSmallView(
+      Query query, SeriesFilter filter, ShardSet shards, long snapshotId, int maxSeriesCount) {
+    View view = query.view();
+    List<Shard> occupied =
+        view.storedDimensions().get(view.shardDimensionIndex()).type().kind()
+                == ColumnType.Kind.BIGINT
+            ? null
+            : shards.findOccupiedShards(filter, snapshotId, maxSeriesCount);
+    boolean hasList = filter.indexedDimension() >= 0;
+    int valueCount = hasList ? filter.values().length : 1;
+    if (occupied == null || occupied.size() * valueCount > maxSeriesCount) {
+      return null;
+    }
+    Shard[] sources = new Shard[occupied.size() * valueCount];
+    DimensionValue[] values = new DimensionValue[hasList ? sources.length : 0];
+    Arrays.setAll(sources, i -> occupied.get(i / valueCount));
+    Arrays.setAll(values, i -> filter.values()[i % valueCount]);
+    SeriesSelection[] selections =
+        SeriesSelection.selectByValue(
+            sources, values, filter, snapshotId, MAX_EXAMINED_SERIES_COUNT, null);
+    return selections == null ? null : new PointQuery(query, filter, values, selections, true);
   }
 
   /** Returns null unless each row is a series, and the query wants a few by a descending sum. */
@@ -107,6 +141,11 @@ public final class PointQuery {
             && query.hasSeriesLocalRows()
         ? new TopSeriesSelector(filter, key.column().index(), (int) query.limit())
         : null;
+  }
+
+  /** Returns whether the plan and its execution cost several times a copy of the result. */
+  public boolean isExpensive() {
+    return seriesCount >= MIN_EXPENSIVE_SERIES_COUNT || createRanking(query, filter) != null;
   }
 
   /** Returns whether the shards include all that the query needs. */

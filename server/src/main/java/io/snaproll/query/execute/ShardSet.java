@@ -76,6 +76,30 @@ public record ShardSet(
     return shard != null ? shard : slices.findShard(view, shardValue);
   }
 
+  /**
+   * Returns the shards in which the table of {@code filter} has a series. Returns null if a shard
+   * is left out, or if they may have more than {@code maxSeriesCount} together.
+   */
+  @Nullable List<Shard> findOccupiedShards(
+      SeriesFilter filter, long snapshotId, int maxSeriesCount) {
+    List<Shard> occupied = new ArrayList<>();
+    long totalCount = 0;
+    for (Shard shard : shardsById) {
+      if (shard == null) {
+        return null;
+      }
+      int seriesCount = shard.findMaxSeriesCount(filter, snapshotId);
+      totalCount += seriesCount;
+      if (totalCount > maxSeriesCount) {
+        return null;
+      }
+      if (seriesCount > 0) {
+        occupied.add(shard);
+      }
+    }
+    return occupied;
+  }
+
   private void addSlices(Query query, List<Shard> target) {
     SeriesFilter filter = query.createSeriesFilter();
     if (filter.listsShardValues()) {
