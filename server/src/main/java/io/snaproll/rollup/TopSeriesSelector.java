@@ -1,5 +1,7 @@
 package io.snaproll.rollup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.snaproll.change.DimensionValue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
@@ -46,7 +48,7 @@ public final class TopSeriesSelector {
       LeaderSelector.Leaders leaders =
           LeaderSelector.findAllLeaders(reader, filter, accumulatorIndex);
       totals.sumSeries(reader, leaders.series());
-      long threshold = findThreshold(totals, leaders.series().length);
+      long threshold = findThreshold(reader, leaders.series(), totals);
       if (threshold > leaders.otherBound()) {
         return retainSeries(leaders.series(), totals, threshold);
       }
@@ -54,20 +56,25 @@ public final class TopSeriesSelector {
     if ((long) seriesCount * reader.slices().size() > MAX_BLOCK_COUNT) {
       return null;
     }
-    int[] series = reader.selectSeries(filter, shardValue);
+    // The values of a series are a cache miss, so only those with high totals are matched.
+    int[] series =
+        requireNonNull(
+            reader.catalog().findSeries(filter.indexedDimension(), shardValue, Integer.MAX_VALUE));
     totals.sumSeries(reader, series);
-    return retainSeries(series, totals, findThreshold(totals, series.length));
+    return reader.retainMatches(
+        retainSeries(series, totals, findThreshold(reader, series, totals)), filter);
   }
 
   /**
-   * Returns a total that {@code limit} rows reach, or Long.MIN_VALUE. Only a positive total shows
-   * that its row exists at the snapshot, and that its measure is not NULL.
+   * Returns a total that {@code limit} matching rows reach, or Long.MIN_VALUE. Only a positive
+   * total shows that its row exists at the snapshot, and that its measure is not NULL.
    */
-  private long findThreshold(SeriesTotals totals, int seriesCount) {
+  private long findThreshold(HeapReader reader, int[] series, SeriesTotals totals) {
     LongHeapPriorityQueue highest = new LongHeapPriorityQueue(limit);
-    for (int position = 0; position < seriesCount; position++) {
+    for (int position = 0; position < series.length; position++) {
       long total = totals.getKnownTotal(position);
-      if (total > (highest.size() < limit ? 0 : highest.firstLong())) {
+      if (total > (highest.size() < limit ? 0 : highest.firstLong())
+          && reader.retainMatches(new int[] {series[position]}, filter).length > 0) {
         if (highest.size() == limit) {
           highest.dequeueLong();
         }
