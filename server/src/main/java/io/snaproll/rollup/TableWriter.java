@@ -18,6 +18,9 @@ final class TableWriter {
   private final int errorCountIndex;
   private Table table;
 
+  @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+  private long prefetchedBits;
+
   TableWriter(Table table) {
     this.table = table;
     cell = new long[table.layout().accumulatorCount()];
@@ -38,6 +41,11 @@ final class TableWriter {
   /** Moves to another table of the same layout, once the collected changes are applied. */
   void setTable(Table newTable) {
     table = newTable;
+  }
+
+  /** Takes the result of loads for {@link #addChange}, in a field that no other thread writes. */
+  void keepPrefetchedBits(long bits) {
+    prefetchedBits = bits;
   }
 
   void addChange(ChangeReader change, int keyHash) {

@@ -200,7 +200,7 @@ record UndoLog(
   UndoLog release(long oldestSnapshotId, long[] heldSnapshotIds) {
     long[] servedIds = Arrays.stream(heldSnapshotIds).filter(this::canUndoTo).toArray();
     UndoSegments retained = consolidateRecords(oldestSnapshotId, servedIds);
-    int newStart = findFirstAfter(oldestSnapshotId);
+    int newStart = findFirstAfterOld(oldestSnapshotId);
     int droppedChunkCount = newStart / CHUNK_RECORD_COUNT;
     int droppedRecordCount = droppedChunkCount * CHUNK_RECORD_COUNT;
     return new UndoLog(
@@ -239,7 +239,8 @@ record UndoLog(
             : (long) countChunks() * CHUNK_RECORD_COUNT;
     long sizeBytes =
         capacity * (stride * (long) Long.BYTES + Integer.BYTES) + segments.estimateSizeBytes();
-    for (int i = 0; i < countChunks(); i++) {
+    int firstSpanStart = end == 0 ? 0 : Math.floorMod(-chunks[0].number, SPAN_CHUNK_COUNT);
+    for (int i = firstSpanStart; i < countChunks(); i += SPAN_CHUNK_COUNT) {
       long[] spanRun = chunks[i].spanRun;
       sizeBytes += spanRun == null ? 0 : (long) spanRun.length * Long.BYTES;
     }
@@ -292,7 +293,21 @@ record UndoLog(
       high -= step;
       step *= 2;
     }
-    int low = Math.max(start, high - step + 1);
+    return searchFirstAfter(snapshotId, Math.max(start, high - step + 1), high);
+  }
+
+  /** Like {@link #findFirstAfter}, for a snapshot that is probably near the start. */
+  private int findFirstAfterOld(long snapshotId) {
+    int low = start;
+    long step = 1;
+    while (low + step <= end && getSnapshotId((int) (low + step - 1)) <= snapshotId) {
+      low += (int) step;
+      step *= 4;
+    }
+    return searchFirstAfter(snapshotId, low, (int) Math.min(end, low + step - 1));
+  }
+
+  private int searchFirstAfter(long snapshotId, int low, int high) {
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (getSnapshotId(middle) > snapshotId) {
