@@ -73,6 +73,17 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     this.heapBytes = heapBytes;
   }
 
+  /**
+   * Returns whether {@code streamCount} responses without an end leave too few connections for
+   * other requests. They are never idle, so at the limit the connections of those requests would be
+   * closed.
+   */
+  public static boolean isFilledByStreams(long streamCount) {
+    int limit = PROCESS.maxCount;
+    return limit > 0
+        && Math.min(streamCount, PROCESS.openCount.get()) >= limit - limit / CLOSED_SHARE_DIVISOR;
+  }
+
   /** An operator can change the limit of a running process. */
   private int computeMaxCount() {
     long count = heapBytes / HEAP_BYTES_PER_CONNECTION;

@@ -6,6 +6,8 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import io.snaproll.cluster.ConnectionLimiter;
+import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.query.coordinate.ServeService;
 import io.snaproll.query.plan.Query;
@@ -41,6 +43,7 @@ final class SubscriptionEndpoint {
   private final MemoryAccount memory;
   private final HttpAuthenticator authenticator;
   private final PageSource source;
+  private final SubscriptionStatistics statistics;
   private final SubscriptionService subscriptions;
 
   SubscriptionEndpoint(
@@ -54,6 +57,7 @@ final class SubscriptionEndpoint {
     this.memory = memory;
     this.authenticator = authenticator;
     this.source = source;
+    this.statistics = statistics;
     subscriptions = new SubscriptionService(environment, memory, source, statistics, shardCount);
     serve.addChangeListener(subscriptions::addChunks);
   }
@@ -80,6 +84,13 @@ final class SubscriptionEndpoint {
     RequestException refusal = source.findNodeRefusal();
     if (refusal != null) {
       throw refusal;
+    }
+    long subscriptionCount = statistics.getSubscriptionCount();
+    if (ConnectionLimiter.isFilledByStreams(subscriptionCount)) {
+      throw new RequestException(
+          ErrorCode.OVERLOADED,
+          "this node's %d subscriptions fill its connections; subscribe on another node, or raise `ulimit -n` and -Xmx"
+              .formatted(subscriptionCount));
     }
     RequestContext context = request.context().get();
     RequestContext readContext = context.createChild();
