@@ -7,6 +7,10 @@ export const MAX_ROW_COUNT = 200;
 /** The value of `group` that keeps every dimension. */
 export const ALL_DIMENSIONS = "*";
 
+/** A table's column may have such a name, and its filter then needs the operator. */
+const PARAMETER_NAME =
+  /^(format|group_by|limit|max_staleness_ms|measures|min_snapshot|offset|order_by|snapshot|tag)$/;
+
 /**
  * @typedef {object} Plan
  * @property {string[]} groupBy the chosen dimension, then those that `measure` needs
@@ -39,7 +43,7 @@ export function listNumericMeasures(rollup) {
 export function listFilterNames(dimension) {
   return isTemporal(dimension)
     ? [`${dimension.name}.gte`, `${dimension.name}.lte`]
-    : [dimension.name];
+    : [PARAMETER_NAME.test(dimension.name) ? `${dimension.name}.eq` : dimension.name];
 }
 
 /**

@@ -132,7 +132,7 @@ async function loadRevenue(catalog, route, signal) {
       if (!isEmpty) {
         const total = totals.find((row) => row.currency === currency);
         renderTotals(total, previousTotals[0], range, currency);
-        renderDays(days, range, currency);
+        renderDays(days, range, currency, (day) => formatOrdersUrl(catalog, route, day));
         renderTopSellers(topSellers, total?.net_cents ?? 0n, route, currency);
         renderReasons(catalog, reasons, currency);
         renderCards(catalog, route.view, rows, currency);
@@ -202,18 +202,38 @@ function renderTotals(total, previousTotal, range, currency) {
  * @param {Row[]} rows
  * @param {DayRange} range
  * @param {string} currency
+ * @param {(day: string) => string | undefined} formatDayUrl
  */
-function renderDays(rows, range, currency) {
+function renderDays(rows, range, currency, formatDayUrl) {
   setText("chart-note", `${formatDayRange(range)} · by order day, UTC`);
   const days = Array.from({ length: range.dayCount }, (_, index) => addDays(range.from, index));
   renderChart(days, rows, currency);
   const formatMoney = createMoneyFormatter(currency);
   const cells = rows.map((row) => [
-    formatDay(row.day),
+    { text: formatDay(row.day), href: formatDayUrl(row.day) },
     formatCount(row.order_count),
     ...[row.gross_cents, row.refund_cents, row.net_cents].map(formatMoney),
   ]);
   renderTable("day-table", cells, "No orders in this range");
+}
+
+/**
+ * Returns the explorer's URL of a seller's orders of one day, if the table keeps its current rows.
+ * @param {Catalog} catalog
+ * @param {Route} route
+ * @param {string} day
+ */
+function formatOrdersUrl(catalog, route, day) {
+  if (route.view !== "seller" || !catalog.rollups.some(({ name }) => name === "orders")) {
+    return undefined;
+  }
+  const filters = new Map([
+    ["seller_id", route.seller ?? ""],
+    ["order_time.gte", `${day}T00:00:00Z`],
+    ["order_time.lte", `${day}T23:59:59.999999Z`],
+    ["currency", route.currency ?? ""],
+  ]);
+  return formatRoute({ ...route, view: "explore", rollup: "orders", filters });
 }
 
 /**

@@ -166,6 +166,22 @@ class DashboardViewsTest {
   }
 
   @Test
+  void aDayLeadsToItsOrdersIfTheTableKeepsItsCurrentRows() {
+    changeSchema(
+        admin,
+        "ALTER TABLE orders SET (time_column = 'order_time', sort_columns = 'seller_id')"
+            .replace("'", "\\u0027"));
+    openAsAnalyst("/?view=seller&seller=2&currency=JPY" + MARCH);
+    browser.waitUntilTextIs("#net", "¥900");
+    browser.findElement("summary").click();
+    browser.waitUntilTextContains("#day-table a", "Mar 5");
+
+    browser.findElement("#day-table a").click();
+
+    browser.waitUntilTextIs(ROWS + " td:is(:first-child, :last-child)", "c\n900");
+  }
+
+  @Test
   void aSellerExploresOnlyItsRowsOfGrantedViews() {
     browser.openUrl(admin.getUrl() + "/?view=explore&rollup=seller_daily_buyers&group=*");
     browser.signIn(createSellerToken(secretFile, 2));

@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives subscriptions the reads and the health of a serving node. Thread-safe. */
 final class NodePageSource implements PageSource {
-  /** A shorter lag is cheaper to wait for than the handshakes of all subscribers. */
-  private static final long MAX_UNREADY_MILLIS = 3_000;
-
   private static final long READINESS_INTERVAL_MILLIS = 250;
 
   private final Node node;
@@ -85,11 +82,11 @@ final class NodePageSource implements PageSource {
   }
 
   @Override
-  public @Nullable RequestException findNodeRefusal() {
+  public @Nullable RequestException findNodeRefusal(long maxUnreadyMillis) {
     String reason = null;
     if (node.isLeaving()) {
       reason = "is drained or shutting down";
-    } else if (measureUnreadyMillis() > MAX_UNREADY_MILLIS) {
+    } else if (measureUnreadyMillis() > maxUnreadyMillis) {
       reason = "is catching up, stale or partitioned";
     }
     return reason == null

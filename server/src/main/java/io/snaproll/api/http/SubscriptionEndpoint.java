@@ -81,7 +81,7 @@ final class SubscriptionEndpoint {
       throw RequestException.invalid("a subscription needs HTTP/1.1; the request is HTTP/1.0");
     }
     long minSnapshotId = Math.max(options.minSnapshot(), parseLastEventId(head));
-    RequestException refusal = source.findNodeRefusal();
+    RequestException refusal = source.findNodeRefusal(PageSource.MIN_UNREADY_MILLIS);
     if (refusal != null) {
       throw refusal;
     }

@@ -41,6 +41,12 @@ final class PageRefresher {
   /** After a slow read, a page waits for this multiple of its duration. */
   private static final int READ_PAUSE_FACTOR = 2;
 
+  /**
+   * An unready node ends its pages over this time. All at once, their reconnects would overload the
+   * other nodes, and it would lose more of them than it must to catch up.
+   */
+  private static final int UNREADY_SPREAD_MILLIS = 6_000;
+
   private static final int MAX_FAILURE_COUNT = 3;
 
   /** Subscriptions and finished reads get the executor between batches. */
@@ -152,7 +158,8 @@ final class PageRefresher {
       return;
     }
     long nowMillis = environment.monotonicMillis();
-    RequestException refusal = source.findNodeRefusal();
+    RequestException refusal =
+        source.findNodeRefusal(PageSource.MIN_UNREADY_MILLIS + UNREADY_SPREAD_MILLIS);
     if (refusal != null) {
       List.copyOf(pagesByKey.values()).forEach(page -> endSubscriptions(page, refusal));
     } else if (nowMillis >= nextSweepMillis) {
@@ -218,13 +225,9 @@ final class PageRefresher {
     Map<ViewGrant, Boolean> readabilityByKey = new HashMap<>();
     for (SharedPage page : List.copyOf(pagesByKey.values())) {
       long dueMillis = nowMillis - page.nextReadMillis;
-      if (page.state == State.QUEUED && dueMillis > MAX_QUEUE_MILLIS) {
-        endSubscriptions(
-            page,
-            new RequestException(
-                ErrorCode.OVERLOADED,
-                "the page has waited over %d ms for a read, because this node has too many subscriptions"
-                    .formatted(MAX_QUEUE_MILLIS)));
+      RequestException refusal = findRefusal(page, dueMillis);
+      if (refusal != null) {
+        endSubscriptions(page, refusal);
         continue;
       }
       long equalId = page.findEqualSnapshotId(recordedSnapshotId);
@@ -249,6 +252,17 @@ final class PageRefresher {
         }
       }
     }
+  }
+
+  private @Nullable RequestException findRefusal(SharedPage page, long dueMillis) {
+    if (page.state == State.QUEUED && dueMillis > MAX_QUEUE_MILLIS) {
+      return new RequestException(
+          ErrorCode.OVERLOADED,
+          "the page has waited over %d ms for a read, because this node has too many subscriptions"
+              .formatted(MAX_QUEUE_MILLIS));
+    }
+    return source.findNodeRefusal(
+        PageSource.MIN_UNREADY_MILLIS + Math.floorMod(page.hashCode(), UNREADY_SPREAD_MILLIS));
   }
 
   private boolean canRead(SharedPage page, Map<ViewGrant, Boolean> readabilityByKey) {

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What subscriptions need from their node. Thread-safe. */
 public interface PageSource {
+  /** A shorter lag is cheaper to wait for than the handshakes of the subscribers. */
+  long MIN_UNREADY_MILLIS = 3_000;
+
   /**
    * Reads and encodes a page, with the checks of any read. The caller runs on {@code executor}.
    *
@@ -32,6 +35,6 @@ public interface PageSource {
   /** Returns whether the query's view exists at that snapshot, and its caller has the grant. */
   boolean canRead(Query query, long snapshotId);
 
-  /** Returns why this node should hold no subscription, or null. */
-  @Nullable RequestException findNodeRefusal();
+  /** Returns a refusal if this node is leaving, or has been unready for over that time. */
+  @Nullable RequestException findNodeRefusal(long maxUnreadyMillis);
 }

@@ -192,7 +192,7 @@ final class PageRefresherTest {
     }
 
     @Override
-    public @Nullable RequestException findNodeRefusal() {
+    public @Nullable RequestException findNodeRefusal(long maxUnreadyMillis) {
       return null;
     }
 
