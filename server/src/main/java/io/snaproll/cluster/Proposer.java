@@ -22,13 +22,17 @@ public final class Proposer {
   private static final long RESEND_INTERVAL_MILLIS = 500;
   private static final long TIMEOUT_MILLIS = 10_000;
 
-  /** The recipient leads as of {@code snapshotId}, an entry that it may not have received yet. */
-  record Propose(Proposal proposal, long snapshotId) implements Message {}
+  /**
+   * The recipient leads as of {@code snapshotId}, an entry that it may not have received yet. See
+   * {@link PeriodicProposers} for {@code intervalMillis}.
+   */
+  record Propose(Proposal proposal, long snapshotId, long intervalMillis) implements Message {}
 
   /** Asks the recipient to pass on a request to a leader that the sender cannot reach. */
   record RelayProposal(Member leader, Propose request) implements Message {}
 
-  private record Pending(Proposal proposal, long startMillis, Consumer<Outcome> callback) {}
+  private record Pending(
+      Proposal proposal, long startMillis, long intervalMillis, Consumer<Outcome> callback) {}
 
   private final Environment environment;
   private final Transport transport;
@@ -87,10 +91,17 @@ public final class Proposer {
    * callback runs exactly once, on the log executor, and must not block.
    */
   public void propose(long baseSnapshotId, Command command, Consumer<Outcome> callback) {
+    propose(baseSnapshotId, command, 0, callback);
+  }
+
+  /** The leader may delay it for those of other nodes that propose every {@code intervalMillis}. */
+  public void propose(
+      long baseSnapshotId, Command command, long intervalMillis, Consumer<Outcome> callback) {
     Proposal proposal = new Proposal(environment.nextRandomLong(), baseSnapshotId, command);
     logExecutor.execute(
         () -> {
-          Pending pending = new Pending(proposal, environment.monotonicMillis(), callback);
+          Pending pending =
+              new Pending(proposal, environment.monotonicMillis(), intervalMillis, callback);
           pendingById.put(proposal.id(), pending);
           send(pending);
         });
@@ -112,7 +123,9 @@ public final class Proposer {
   private void send(Pending pending) {
     Member leader = follower.getState().getLeader();
     if (leader != null) {
-      Propose request = new Propose(pending.proposal(), follower.getState().getLatest().id());
+      Propose request =
+          new Propose(
+              pending.proposal(), follower.getState().getLatest().id(), pending.intervalMillis());
       transport.send(leader, request);
       Member relay = peers.hasContact(leader) ? null : peers.getReachability().findRelayToLeader();
       if (relay != null) {

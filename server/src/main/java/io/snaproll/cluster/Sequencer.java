@@ -66,6 +66,7 @@ final class Sequencer {
   private final Executor logExecutor;
   private final Executor writeExecutor;
   private final Map<Long, Proposal> queuedById = new LinkedHashMap<>();
+  private final PeriodicProposers periodicProposers = new PeriodicProposers();
   private long newestProposerSnapshotId;
   private boolean writing;
 
@@ -111,7 +112,16 @@ final class Sequencer {
     transport.register(
         Proposer.Propose.class,
         logExecutor,
-        (_, message) -> {
+        (sender, message) -> {
+          long delayMillis =
+              periodicProposers.recordProposal(
+                  sender.nodeId(),
+                  message.intervalMillis(),
+                  queuedById.isEmpty(),
+                  environment.monotonicMillis());
+          if (delayMillis > 0) {
+            environment.schedule(delayMillis, logExecutor, this::appendQueued);
+          }
           newestProposerSnapshotId = Math.max(newestProposerSnapshotId, message.snapshotId());
           enqueue(message.proposal());
         });
@@ -143,6 +153,7 @@ final class Sequencer {
 
   /** Queues a decision of the leader, which is dropped if this node turns out not to lead. */
   void proposeAsLeader(Command command) {
+    periodicProposers.cancelWait();
     enqueue(createProposal(command));
   }
 
@@ -169,7 +180,9 @@ final class Sequencer {
   }
 
   private void appendQueued() {
-    if (writing || queuedById.isEmpty()) {
+    if (writing
+        || queuedById.isEmpty()
+        || periodicProposers.shouldWait(environment.monotonicMillis())) {
       return;
     }
     if (isLeader()) {

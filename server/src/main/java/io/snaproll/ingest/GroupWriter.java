@@ -57,9 +57,10 @@ final class GroupWriter {
 
   /**
    * Returns at once. A request that moves cursors must be the only one. {@code callback} runs
-   * exactly once, on any thread, and must not block.
+   * exactly once, on any thread, and must not block. {@code intervalMillis} is 0 unless the group
+   * starts at the end of a {@link CommitInterval}.
    */
-  void commit(List<IngestRequest> requests, Consumer<Outcome> callback) {
+  void commit(List<IngestRequest> requests, long intervalMillis, Consumer<Outcome> callback) {
     long baseSnapshotId = log.getState().getLatest().id();
     List<List<RequestBatch>> batchesByTable = groupByTable(requests);
     EventFile[] files = new EventFile[batchesByTable.size()];
@@ -77,7 +78,7 @@ final class GroupWriter {
                     requests.getFirst().cursorUpdates(),
                     findOldestSchemaVersion(batchesByTable),
                     requests.getFirst().source());
-            proposer.propose(baseSnapshotId, command, callback);
+            proposer.propose(baseSnapshotId, command, intervalMillis, callback);
           }
         };
     if (files.length == 0) {

@@ -44,6 +44,7 @@ public final class IngestService {
   private static final int MIN_IN_FLIGHT_GROUP_LIMIT = 8;
   private static final int MAX_IN_FLIGHT_GROUP_LIMIT = 32;
   private static final long MAX_GROUP_ROW_COUNT = 20_000;
+  private static final long MAX_PERIODIC_GROUP_ROW_COUNT = 100_000;
   private static final long MAX_GROUP_BYTES = 16 << 20;
   private static final long REQUEST_OVERHEAD_BYTES = 4 << 10;
 
@@ -58,14 +59,14 @@ public final class IngestService {
     boolean canAdd(IngestRequest request, long maxRowCount) {
       return !request.hasPosition()
           && !requests.getFirst().hasPosition()
-          && rowCount + request.rowCount() <= Math.min(maxRowCount, MAX_GROUP_ROW_COUNT)
+          && rowCount + request.rowCount() <= maxRowCount
           && sizeBytes + request.sizeBytes() <= MAX_GROUP_BYTES;
     }
 
     /** Returns whether a further request of the mean size would fit. */
-    boolean canGrow() {
+    boolean canGrow(long maxRowCount) {
       return !requests.getFirst().hasPosition()
-          && rowCount + rowCount / requests.size() <= MAX_GROUP_ROW_COUNT;
+          && rowCount + rowCount / requests.size() <= maxRowCount;
     }
 
     boolean isOversized() {
@@ -222,7 +223,7 @@ public final class IngestService {
 
   private void addToGroup(IngestRequest request) {
     if (waitingGroups.isEmpty()
-        || !waitingGroups.getLast().canAdd(request, lag.getWindow().getMaxGroupRowCount())) {
+        || !waitingGroups.getLast().canAdd(request, computeMaxGroupRowCount())) {
       waitingGroups.add(new Group());
     }
     Group group = waitingGroups.getLast();
@@ -232,14 +233,23 @@ public final class IngestService {
     startTrigger.fire();
   }
 
+  private long computeMaxGroupRowCount() {
+    return Math.min(
+        lag.getWindow().getMaxGroupRowCount(),
+        interval.getLengthMillis() > 0 ? MAX_PERIODIC_GROUP_ROW_COUNT : MAX_GROUP_ROW_COUNT);
+  }
+
   private void startGroups() {
     long freeRowCount = lag.computeFreeRowCount();
     while (canStartGroup() && freeRowCount >= countStartingRows()) {
       Group group = waitingGroups.remove();
       group.startMillis = environment.monotonicMillis();
-      beginInterval(group);
+      long intervalMillis = beginInterval(group);
       inFlightGroups.add(group);
-      writer.commit(group.requests, outcome -> executor.execute(() -> finish(group, outcome)));
+      writer.commit(
+          group.requests,
+          intervalMillis,
+          outcome -> executor.execute(() -> finish(group, outcome)));
     }
     holding = canStartGroup();
     if (shouldAwaitInterval() && !waitingGroups.getFirst().awaitedInterval) {
@@ -253,17 +263,24 @@ public final class IngestService {
                 > lag.getWindow().getMaxWaitingRowCount();
   }
 
-  private void beginInterval(Group group) {
+  /** Returns the length of the interval for whose end {@code group} has waited, or 0. */
+  private long beginInterval(Group group) {
+    long awaitedMillis = 0;
     if (group.awaitedInterval && group.startMillis >= interval.getEndMillis()) {
+      awaitedMillis = interval.getLengthMillis();
       interval.recordWait(group.requests.size(), group.requests.getLast().submitMillis());
     }
     boolean hasOperators = lake.getBucketLayout().countOperatorBuckets() > 0;
-    interval.recordStart(group.startMillis, hasOperators ? lag.getWindow().getRowsPerSecond() : 0);
+    interval.recordStart(
+        group.startMillis,
+        environment.currentTimeMillis(),
+        hasOperators ? lag.getWindow().getRowsPerSecond() : 0);
+    return awaitedMillis;
   }
 
   private boolean shouldAwaitInterval() {
     return waitingGroups.size() == 1
-        && waitingGroups.getFirst().canGrow()
+        && waitingGroups.getFirst().canGrow(computeMaxGroupRowCount())
         && environment.monotonicMillis() < interval.getEndMillis();
   }
 

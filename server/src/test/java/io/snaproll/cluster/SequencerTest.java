@@ -104,7 +104,8 @@ class SequencerTest {
     nextFault.set(write -> writeAllowed.await(1, TimeUnit.MINUTES) && write.call());
     long snapshotId = node.state().getLatest().id();
     for (int id = 0; id < 12_000; id++) {
-      node.transport().send(node.self(), new Proposer.Propose(new Proposal(id, 0, CREATE_TAG), 0));
+      node.transport()
+          .send(node.self(), new Proposer.Propose(new Proposal(id, 0, CREATE_TAG), 0, 0));
     }
     // The log executor runs the sync after it has taken every proposal.
     node.log().sync(_ -> writeAllowed.countDown());
@@ -122,7 +123,7 @@ class SequencerTest {
     EventFile file = new EventFile(0, "data/file", 1, 1, 0, 1, node.environment().heapBytes() / 8);
     Command commit = new Command.CommitEvents(List.of(file), 1, List.of());
     for (int id = 0; id < 4; id++) {
-      node.transport().send(node.self(), new Proposer.Propose(new Proposal(id, 0, commit), 0));
+      node.transport().send(node.self(), new Proposer.Propose(new Proposal(id, 0, commit), 0, 0));
     }
     node.log().sync(_ -> writeAllowed.countDown());
     waitUntil(() -> node.state().getLatest().id() >= snapshotId + 4, TIMEOUT);

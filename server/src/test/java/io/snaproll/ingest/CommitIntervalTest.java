@@ -14,11 +14,19 @@ class CommitIntervalTest {
   private final CommitInterval interval = new CommitInterval(0);
 
   @ParameterizedTest(name = "{0} rows/s give {1} ms")
-  @CsvSource({"0, 0", "19999, 0", "20000, 50", "80000, 200", "1000000, 200"})
+  @CsvSource({"0, 0", "19999, 0", "20000, 50", "30000, 100", "60000, 200", "1000000, 200"})
   void growsWithTheEventRate(long rowsPerSecond, long expectedMillis) {
-    interval.recordStart(1_000, rowsPerSecond);
+    interval.recordStart(1_000, 0, rowsPerSecond);
 
     assertThat(interval.getEndMillis()).isEqualTo(1_000 + expectedMillis);
+  }
+
+  @ParameterizedTest(name = "a start at {0} gives {1} ms")
+  @CsvSource({"4000, 200", "4001, 199", "4150, 50", "4199, 201"})
+  void endsAtAMultipleOfItsLengthOnTheWallClock(long wallClockMillis, long expectedMillis) {
+    interval.recordStart(77, wallClockMillis, HIGH_ROWS_PER_SECOND);
+
+    assertThat(interval.getEndMillis()).isEqualTo(77 + expectedMillis);
   }
 
   @ParameterizedTest(name = "{0} writers that return after {1} ms")
@@ -30,7 +38,7 @@ class CommitIntervalTest {
         interval.recordWait(writerCount, nowMillis);
         nowMillis = interval.getEndMillis();
       }
-      interval.recordStart(nowMillis, HIGH_ROWS_PER_SECOND);
+      interval.recordStart(nowMillis, nowMillis, HIGH_ROWS_PER_SECOND);
       commitCount++;
     }
 
@@ -55,7 +63,7 @@ class CommitIntervalTest {
       if (hasWaited) {
         interval.recordWait(requestCount, lastArrivalMillis);
       }
-      interval.recordStart(startMillis, HIGH_ROWS_PER_SECOND);
+      interval.recordStart(startMillis, startMillis, HIGH_ROWS_PER_SECOND);
       commitCount++;
     }
 
