@@ -42,6 +42,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -151,6 +153,30 @@ final class FileKeyIndexTest {
     assertThatThrownBy(() -> assertContent(index, 2)).isInstanceOf(CorruptDataException.class);
     assertThatThrownBy(() -> index.compact(Tier.SMALL)).isInstanceOf(CorruptDataException.class);
     assertContent(restore(2), 2);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void reportsTruncationOfAMappedRunAsDamageAndUnmapsIt() throws IOException {
+    KeyIndex index = factory.open(0);
+    Map<String, String> rows = new HashMap<>();
+    for (int i = 0; i < 20_000; i++) {
+      rows.put("k" + i, "v" + i);
+    }
+    IndexRows.write(index, 1, rows);
+    List<String> keys = List.copyOf(rows.keySet());
+    assertValues(index, keys, rows);
+    Path run = listLocalFiles().getFirst().toRealPath();
+    assertThat(Files.readString(Path.of("/proc/self/maps"))).contains(run.toString());
+
+    try (FileChannel file = FileChannel.open(run, StandardOpenOption.WRITE)) {
+      file.truncate(0);
+    }
+
+    assertThatThrownBy(() -> assertValues(index, keys, rows))
+        .isInstanceOf(CorruptDataException.class);
+    factory.destroy(0);
+    assertThat(Files.readString(Path.of("/proc/self/maps"))).doesNotContain(run.toString());
   }
 
   @Test

@@ -23,6 +23,8 @@ final class Lookup {
   /** Bounds the heap for blocks from the lake. Further ones are read one at a time. */
   private static final long MAX_OVERLAPPED_LAKE_BYTES = 4 << 20;
 
+  private static final int PREFETCHED_BLOCK_COUNT = 16;
+
   /** {@code download} is set if only the lake has the extent. */
   private record Read(int valueIndex, int runIndex, Extent extent, @Nullable RunDownload download) {
     BlockId getBlockId() {
@@ -52,7 +54,11 @@ final class Lookup {
 
   /** Returns the number of reads that missed the page cache. */
   int run() throws IOException {
-    searchCachedParts();
+    try {
+      searchCachedParts();
+    } catch (InternalError e) {
+      throw new CorruptDataException("cannot read a mapped run: " + e.getMessage());
+    }
     int readCount = 0;
     for (Read read; (read = pendingReads.poll()) != null; readCount++) {
       boolean isSettled = awaitRead(read);
@@ -67,20 +73,28 @@ final class Lookup {
   private void searchCachedParts() throws IOException {
     int[] valueIndexes = new int[values.length];
     long[] hashes = new long[values.length];
-    boolean[] mayContain = new boolean[values.length];
     int count = 0;
     for (int i = 0; i < values.length; i++) {
       valueIndexes[count] = i;
       hashes[count] = getHash(i);
       count += values[i] == null ? 1 : 0;
     }
-    for (int runIndex = runs.size() - 1; runIndex >= 0; runIndex--) {
-      runs.get(runIndex).filter(hashes, count, mayContain);
-      for (int i = count - 1; i >= 0; i--) {
-        if (mayContain[i] && search(valueIndexes[i], runIndex)) {
+    int[] candidates = new int[count];
+    Extent[] extents = new Extent[count];
+    for (int runIndex = runs.size() - 1; runIndex >= 0 && count > 0; runIndex--) {
+      Run run = runs.get(runIndex);
+      int candidateCount = run.locateAll(hashes, count, candidates, extents);
+      boolean isMappable = candidateCount > 0 && extents[0].isBlock() && run.getDownload() == null;
+      for (int i = 0; i < candidateCount; i++) {
+        if (isMappable && i % PREFETCHED_BLOCK_COUNT == 0) {
+          int end = Math.min(candidateCount, i + PREFETCHED_BLOCK_COUNT);
+          run.file().mapping.prefetchBlocks(extents, i, end);
+        }
+        int index = candidates[i];
+        if (startRead(valueIndexes[index], runIndex, extents[i], isMappable)) {
           count--;
-          valueIndexes[i] = valueIndexes[count];
-          hashes[i] = hashes[count];
+          valueIndexes[index] = valueIndexes[count];
+          hashes[index] = hashes[count];
         }
       }
     }
@@ -88,19 +102,26 @@ final class Lookup {
 
   /** Returns whether the key is settled: found in the run, or suspended in it. */
   private boolean search(int valueIndex, int runIndex) throws IOException {
-    return startRead(valueIndex, runIndex, runs.get(runIndex).locate(getHash(valueIndex)));
+    return startRead(valueIndex, runIndex, runs.get(runIndex).locate(getHash(valueIndex)), false);
   }
 
-  private boolean startRead(int valueIndex, int runIndex, @Nullable Extent extent)
+  private boolean startRead(
+      int valueIndex, int runIndex, @Nullable Extent extent, boolean isMappable)
       throws IOException {
     if (extent == null) {
       return false;
     }
     Run run = runs.get(runIndex);
+    if (isMappable && run.file().mapping.tryCopyBlock(extent, reserveBlock(extent))) {
+      return searchBlock(valueIndex, run, extent);
+    }
     RunDownload download = run.findDownload(extent.fileOffset(), extent.length());
     Read read = new Read(valueIndex, runIndex, extent, download);
     if (download == null) {
       MemorySegment content = run.file().tryRead(extent.fileOffset(), extent.length());
+      if (isMappable) {
+        run.file().mapping.recordRead(content != null);
+      }
       return content == null ? pendingReads.add(read) : finishRead(read, content);
     }
     if (lakeReadBytes + extent.length() <= MAX_OVERLAPPED_LAKE_BYTES
@@ -137,17 +158,26 @@ final class Lookup {
       return startRead(
           read.valueIndex(),
           read.runIndex(),
-          run.locateBlock(content, 0, getHash(read.valueIndex())));
+          run.locateBlock(content, 0, getHash(read.valueIndex())),
+          false);
     }
+    MemorySegment.copy(content, JAVA_BYTE, 0, reserveBlock(extent), 0, extent.length());
+    return searchBlock(read.valueIndex(), run, extent);
+  }
+
+  private byte[] reserveBlock(Extent extent) {
     if (block.length < extent.length()) {
       block = new byte[extent.length() + extent.length() / 2];
     }
-    MemorySegment.copy(content, JAVA_BYTE, 0, block, 0, extent.length());
+    return block;
+  }
+
+  private boolean searchBlock(int valueIndex, Run run, Extent extent) throws IOException {
     int entriesEnd = run.checkBlock(extent.blockIndex(), block, 0, extent.length());
     for (int offset = 0; offset < entriesEnd; offset = entry.end) {
       entry.moveTo(block, offset);
-      if (keys.matches(firstKeyIndex + read.valueIndex(), entry)) {
-        values[read.valueIndex()] = entry.copyBatchedValue(values.length);
+      if (keys.matches(firstKeyIndex + valueIndex, entry)) {
+        values[valueIndex] = entry.copyBatchedValue(values.length);
         return true;
       }
     }

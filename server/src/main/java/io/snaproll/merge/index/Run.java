@@ -3,6 +3,7 @@ package io.snaproll.merge.index;
 import static io.snaproll.merge.index.Slots.SLOT_BYTES;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.util.Objects.requireNonNull;
 
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.common.Json;
@@ -106,27 +107,34 @@ final class Run implements AutoCloseable {
   }
 
   /**
-   * Sets {@code mayContain[i]} to whether this run can have the key of {@code hashes[i]}, as far as
-   * that is known without a read.
+   * Like {@link #locate} for the first {@code count} of {@code hashes}. Lists the indexes of those
+   * that this run may have in {@code candidates}, descending, and returns their number.
    */
-  synchronized void filter(long[] hashes, int count, boolean[] mayContain) {
+  synchronized int locateAll(long[] hashes, int count, int[] candidates, Extent[] extents) {
     MemorySegment slots = directory;
-    if (slots == null) {
-      Arrays.fill(mayContain, 0, count, true);
-      return;
-    }
     long bits = 0;
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; i < count && slots != null; i++) {
       bits |= slots.get(JAVA_BYTE, computeSlotOffset(hashes[i]));
     }
     Prefetch.consume(bits);
-    for (int i = 0; i < count; i++) {
-      mayContain[i] = Slots.mayContain(slots, computeSlotOffset(hashes[i]), hashes[i]);
+    int candidateCount = 0;
+    for (int i = count - 1; i >= 0; i--) {
+      candidates[candidateCount] = i;
+      candidateCount +=
+          slots == null || Slots.mayContain(slots, computeSlotOffset(hashes[i]), hashes[i]) ? 1 : 0;
     }
+    for (int i = 0; i < candidateCount; i++) {
+      extents[i] = requireNonNull(locateUnderLock(hashes[candidates[i]]));
+    }
+    return candidateCount;
   }
 
   /** Returns what the lookup of a key must read first, or null if this run lacks the key. */
   synchronized @Nullable Extent locate(long hash) {
+    return locateUnderLock(hash);
+  }
+
+  private @Nullable Extent locateUnderLock(long hash) {
     long slotOffset = computeSlotOffset(hash);
     return directory == null
         ? new Extent(

@@ -57,6 +57,7 @@ final class RunFile implements AutoCloseable {
 
   final Path path;
   final long sizeBytes;
+  final RunMapping mapping;
   private final int descriptor;
 
   RunFile(Path path) throws IOException {
@@ -71,6 +72,7 @@ final class RunFile implements AutoCloseable {
       throw new IOException("cannot open " + path + "; check its mode and the open-file limit");
     }
     advise(0, 0, POSIX_FADV_RANDOM);
+    mapping = new RunMapping(descriptor, sizeBytes);
   }
 
   /**
@@ -127,6 +129,7 @@ final class RunFile implements AutoCloseable {
 
   @Override
   public void close() {
+    mapping.close();
     try {
       CLOSE.invokeExact(descriptor);
     } catch (Throwable e) {
