@@ -6,7 +6,6 @@ import com.google.common.io.ByteStreams;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.common.StoredFormat;
-import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.SnapshotKeys;
 import java.io.BufferedInputStream;
@@ -41,8 +40,8 @@ public final class ChangeLog {
               + "-(?<first>\\d{16})(\\.(?<skipped>\\d{1,9}))?");
   private static final int COMPRESSION_LEVEL = 1;
 
-  /** For the rows that key buckets send, this takes 40% less time and 10% more bytes. */
-  private static final int ROW_COMPRESSION_LEVEL = -3;
+  /** Row changes have random keys, and level 1 saves only three bytes in ten. */
+  private static final int ROW_COMPRESSION_LEVEL = -50;
 
   /** The key of a legacy segment, of format version 1, has no chunk counts. */
   private record Segment(String key, ChangePosition start, ChangePosition end, boolean isLegacy) {}
@@ -93,9 +92,7 @@ public final class ChangeLog {
     ByteWriter writer = new ByteWriter(Math.toIntExact(range.estimateSizeBytes()));
     writer.writeBytes(encodeIdentity(key));
     range.writeChunks(writer);
-    boolean hasRows =
-        !BucketLayout.isOperator(range.bucketId())
-            && range.hasRowChanges(lake.config().shardCount());
+    boolean hasRows = range.hasRowChanges(lake.config().shardCount());
     int level = hasRows ? ROW_COMPRESSION_LEVEL : COMPRESSION_LEVEL;
     lake.store().put(key, FORMAT.wrap(Zstd.compress(writer.toByteArray(), level)));
   }
