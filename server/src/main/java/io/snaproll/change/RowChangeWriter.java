@@ -7,9 +7,10 @@ import io.snaproll.common.UuidText;
 import io.snaproll.schema.Arrangement;
 import io.snaproll.schema.Contribution;
 import io.snaproll.schema.ViewPlan.Distribution;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Routes the changes of arrangements to operator buckets by their {@link Distribution}, and encodes
@@ -24,8 +25,11 @@ public final class RowChangeWriter {
 
   private final int shardCount;
   private final int partitionCount;
-  private final Int2ObjectMap<Accumulators> sumsByCount = new Int2ObjectOpenHashMap<>();
-  private final Int2ObjectMap<ByteWriter> recordsByDestinationId = new Int2ObjectOpenHashMap<>();
+  private @Nullable Accumulators[] sumsByCount = {};
+
+  /** By destination id less the number of shards. */
+  private @Nullable ByteWriter[] records = {};
+
   private final ByteWriter key = new ByteWriter();
   private final ByteWriter values = new ByteWriter();
   private final byte[] packedUuid = new byte[UuidText.PACKED_BYTES];
@@ -61,7 +65,7 @@ public final class RowChangeWriter {
     }
     long keyHash = KEY_HASHER.hashBytesToLong(key.array(), idBytes, key.size() - idBytes);
     int partition = (int) Math.unsignedMultiplyHigh(keyHash, partitionCount);
-    Accumulators sums = sumsByCount.computeIfAbsent(target.accumulatorCount(), Accumulators::new);
+    Accumulators sums = getSums(target.accumulatorCount());
     sums.setProducts(row.accumulators(), weight);
     int rangeLength = Math.min(Distribution.RANGE_LENGTH, partitionCount);
     return switch (target.distribution()) {
@@ -82,9 +86,7 @@ public final class RowChangeWriter {
   }
 
   private int appendCopy(Arrangement target, int partition, Accumulators sums) {
-    ByteWriter record =
-        recordsByDestinationId.computeIfAbsent(
-            shardCount + (target.stage() - 1) * partitionCount + partition, this::beginRecord);
+    ByteWriter record = getRecord((target.stage() - 1) * partitionCount + partition);
     int previousSize = record.size();
     writeField(key, record);
     sums.writeRow(values.array(), 0, values.size(), record);
@@ -101,28 +103,45 @@ public final class RowChangeWriter {
     if (sizeBytes == 0) {
       return groupChanges;
     }
-    int[] destinationIds = recordsByDestinationId.keySet().toIntArray();
-    Arrays.sort(destinationIds);
+    List<ByteWriter> usedRecords = Arrays.stream(records).filter(Objects::nonNull).toList();
+    Arrays.fill(records, null);
     ByteWriter lengths = new ByteWriter();
     int totalBytes = groupChanges.length;
-    for (ByteWriter record : recordsByDestinationId.values()) {
+    for (ByteWriter record : usedRecords) {
       lengths.writeUnsigned(record.size());
       totalBytes += record.size();
     }
     ByteWriter changes = new ByteWriter(totalBytes + lengths.size());
-    for (int destinationId : destinationIds) {
-      writeField(recordsByDestinationId.remove(destinationId), changes);
-    }
+    usedRecords.forEach(record -> writeField(record, changes));
     changes.writeRaw(groupChanges, 0, groupChanges.length);
     sizeBytes = 0;
     return changes.takeByteArray();
   }
 
-  private ByteWriter beginRecord(int destinationId) {
-    ByteWriter record = new ByteWriter(MIN_RECORD_BYTES + expectedRecordBytes);
-    record.writeUnsigned(destinationId);
-    record.writeUnsigned(0);
+  private ByteWriter getRecord(int index) {
+    if (index >= records.length) {
+      records = Arrays.copyOf(records, index + 1);
+    }
+    ByteWriter record = records[index];
+    if (record == null) {
+      record = new ByteWriter(MIN_RECORD_BYTES + expectedRecordBytes);
+      record.writeUnsigned(shardCount + index);
+      record.writeUnsigned(0);
+      records[index] = record;
+    }
     return record;
+  }
+
+  private Accumulators getSums(int count) {
+    if (count >= sumsByCount.length) {
+      sumsByCount = Arrays.copyOf(sumsByCount, count + 1);
+    }
+    Accumulators sums = sumsByCount[count];
+    if (sums == null) {
+      sums = new Accumulators(count);
+      sumsByCount[count] = sums;
+    }
+    return sums;
   }
 
   private static void writeField(ByteWriter field, ByteWriter target) {

@@ -66,8 +66,17 @@ public final class ByteWriter {
   }
 
   public void writeRaw(byte[] source, int offset, int length) {
-    reserve(length);
-    System.arraycopy(source, offset, bytes, size, length);
+    if (length <= 2 * Long.BYTES
+        && length >= 0
+        && offset <= source.length - 2 * Long.BYTES
+        && size <= bytes.length - 2 * Long.BYTES) {
+      // Two words, whatever the length, cost less than the call and its branches on the length.
+      WORD.set(bytes, size, (long) WORD.get(source, offset));
+      WORD.set(bytes, size + Long.BYTES, (long) WORD.get(source, offset + Long.BYTES));
+    } else {
+      reserve(length);
+      System.arraycopy(source, offset, bytes, size, length);
+    }
     size += length;
   }
 

@@ -111,12 +111,17 @@ final class Page {
     return getDirectory().children()[searchIndex];
   }
 
-  /** {@code child} is the cached page that the last search leads to. */
-  void linkChild(Page child) {
+  /** Returns the index of the child that the last search leads to. */
+  int getSearchIndex() {
+    return searchIndex;
+  }
+
+  /** {@code child} is a cached page. */
+  void linkChild(int childIndex, Page child) {
     child.unlinkFromParent();
     child.parent = getDirectory();
-    child.indexInParent = searchIndex;
-    child.parent.children()[searchIndex] = child;
+    child.indexInParent = childIndex;
+    child.parent.children()[childIndex] = child;
   }
 
   void unlinkFromParent() {

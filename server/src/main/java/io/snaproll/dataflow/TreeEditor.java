@@ -52,7 +52,7 @@ final class TreeEditor {
       Page child = page.findLinkedChild();
       if (child == null) {
         child = pages.getPage(tree.createPageKey(level - 1, findPreviousRow(level)), level - 1);
-        page.linkChild(child);
+        page.linkChild(page.getSearchIndex(), child);
       }
       page = child;
     }

@@ -12,6 +12,7 @@ final class TreePrefetcher {
     final RowTree tree;
     final EncodedRow row;
     Page page;
+    int childIndex;
     @Nullable EncodedRow lowerBound;
 
     Descent(RowTree tree, EncodedRow row, Page root) {
@@ -70,7 +71,9 @@ final class TreePrefetcher {
     for (int i = 0; i < values.length; i++) {
       Descent descent = waiting.get(i);
       if (values[i] != null) {
-        descent.page = pages.addPage(pageKeys.get(i), descent.page.getLevel() - 1, values[i]);
+        Page child = pages.addPage(pageKeys.get(i), descent.page.getLevel() - 1, values[i]);
+        descent.page.linkChild(descent.childIndex, child);
+        descent.page = child;
         if (descent.page.getLevel() > 0) {
           unfinished.add(descent);
         }
@@ -92,9 +95,10 @@ final class TreePrefetcher {
         // Only an earlier slice can have cached a leaf, and its flush has evicted it.
         child = page.getLevel() == 1 ? null : pages.findPage(key);
         if (child == null) {
+          descent.childIndex = page.getSearchIndex();
           return key;
         }
-        page.linkChild(child);
+        page.linkChild(page.getSearchIndex(), child);
       }
       descent.page = child;
     }

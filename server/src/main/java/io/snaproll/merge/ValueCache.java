@@ -24,6 +24,7 @@ final class ValueCache {
   private static final int INITIAL_BYTES = 16 << 10;
   private static final int GROWTH_FACTOR = 4;
   private static final int RING_BYTES_PER_SLOT = 32;
+  private static final int CACHE_LINE_BYTES = 64;
   private static final int WAY_COUNT = 4;
   private static final int POSITION_BITS = 40;
   private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
@@ -55,14 +56,18 @@ final class ValueCache {
   void getAll(List<byte[]> keys, KeyBatch batch, byte[] @Nullable [] values) {
     long bits = 0;
     for (int i = 0; i < values.length; i++) {
-      bits |= slots[computeFirstIndex(batch.getHash(i))];
+      int firstIndex = computeFirstIndex(batch.getHash(i));
+      bits |= slots[firstIndex] | slots[firstIndex + WAY_COUNT - 1];
     }
     int[] slotIndexes = new int[values.length];
     for (int i = 0; i < values.length; i++) {
       slotIndexes[i] = values[i] == null ? findSlotIndex(batch.getHash(i)) : -1;
     }
     for (int slotIndex : slotIndexes) {
-      bits |= slotIndex < 0 ? 0 : ring[toOffset(slots[slotIndex])];
+      if (slotIndex >= 0) {
+        int offset = toOffset(slots[slotIndex]);
+        bits |= ring[offset] | ring[Math.min(offset + CACHE_LINE_BYTES, ring.length - 1)];
+      }
     }
     Prefetch.consume(bits);
     for (int i = 0; i < values.length; i++) {
@@ -130,13 +135,14 @@ final class ValueCache {
   /** Returns the only slot with these bits of the hash whose entry is intact, or -1. */
   private int findSlotIndex(long hash) {
     int firstIndex = computeFirstIndex(hash);
-    for (int i = firstIndex; i < firstIndex + WAY_COUNT; i++) {
-      long position = slots[i] ^ (hash << POSITION_BITS);
-      if (position >>> POSITION_BITS == 0 && position >= endPosition - ring.length) {
-        return i;
-      }
+    long minSlot = (hash << POSITION_BITS) | (endPosition - ring.length);
+    long matchBits = 0;
+    for (int way = 0; way < WAY_COUNT; way++) {
+      // Without a branch, which would be mispredicted: the distance is from 0 to the ring's length.
+      long distance = slots[firstIndex + way] - minSlot;
+      matchBits |= ((distance - ring.length) & ~distance) >>> (Long.SIZE - 1) << way;
     }
-    return -1;
+    return matchBits == 0 ? -1 : firstIndex + Long.numberOfTrailingZeros(matchBits);
   }
 
   private int findOldestIndex(long hash) {

@@ -42,4 +42,20 @@ final class ByteWriterTest {
     bytes.write((int) value);
     return bytes.toByteArray();
   }
+
+  @Test
+  void copiesEveryRangeNearTheEndsOfBothArrays() {
+    byte[] source = new byte[40];
+    new Random(1).nextBytes(source);
+    for (int capacity = 0; capacity < source.length; capacity++) {
+      for (int start = 0; start <= source.length; start++) {
+        for (int end = start; end <= source.length; end++) {
+          ByteWriter writer = new ByteWriter(capacity);
+          writer.writeRaw(source, 0, start);
+          writer.writeRaw(source, start, end - start);
+          assertThat(writer.toByteArray()).isEqualTo(Arrays.copyOf(source, end));
+        }
+      }
+    }
+  }
 }
