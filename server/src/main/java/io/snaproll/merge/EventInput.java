@@ -6,9 +6,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives key buckets the events of whole snapshots. The coordinator thread owns it. */
 final class EventInput implements PipelineInput {
-  /** More rows would leave the cache before they are merged. */
-  private static final int MAX_PREFETCH_ROW_COUNT = 65_536;
-
   private final MergeContext context;
   private final LongSupplier lastSnapshotId;
   private EventPrefetcher prefetcher;
@@ -45,8 +42,7 @@ final class EventInput implements PipelineInput {
     for (SnapshotEvents snapshot : snapshots) {
       rowCount += snapshot.rowCount();
     }
-    List<SnapshotEvents> prefetched = rowCount <= MAX_PREFETCH_ROW_COUNT ? snapshots : List.of();
-    return new Step(rowCount, () -> prefetched.forEach(SnapshotEvents::prefetchRows));
+    return new Step(rowCount);
   }
 
   @Override

@@ -81,7 +81,7 @@ final class ExchangeInput implements PipelineInput {
         }
       }
     }
-    return new Step(sizeBytes / BYTES_PER_EVENT_OF_EQUAL_COST, () -> {});
+    return new Step(sizeBytes / BYTES_PER_EVENT_OF_EQUAL_COST);
   }
 
   /** The subscription reads ahead by itself. */

@@ -122,7 +122,7 @@ final class MergePipeline {
         live || isNodeStarting ? context.liveWorkers() : context.replayWorkers();
     if (runningTaskCount == 0 && !isReading() && !mustWaitForFlush()) {
       if (hasInput()) {
-        startTasks(hasOversizedChunks ? 1 : MAX_TASK_COUNT, () -> {}, chooseExecutor(workers));
+        startTasks(hasOversizedChunks ? 1 : MAX_TASK_COUNT, chooseExecutor(workers));
       } else {
         long firstSnapshotId = input.getTakenSnapshotId() + 1;
         PipelineInput.Step step = input.beginStep(replicas, workers);
@@ -245,12 +245,11 @@ final class MergePipeline {
             : step.rowCount() / (isDiskBound ? MIN_ROWS_PER_DISK_BOUND_TASK : MIN_ROWS_PER_TASK);
     startTasks(
         Math.clamp(taskCount, 1, MAX_TASK_COUNT),
-        step.prefetch(),
         live && taskCount <= 1 ? Runnable::run : workerExecutor);
   }
 
   /** Assigns the unfinished merges round-robin, so that those which have yielded come first. */
-  private void startTasks(int maxTaskCount, Runnable prefetch, Executor executor) {
+  private void startTasks(int maxTaskCount, Executor executor) {
     List<BucketReplica> unfinished = replicas.stream().filter(BucketReplica::hasInput).toList();
     int taskCount = Math.min(maxTaskCount, unfinished.size());
     runningTaskCount = taskCount;
@@ -266,7 +265,6 @@ final class MergePipeline {
       Supplier<Runnable> task = BucketReplica.resumeMerges(assigned);
       executor.execute(
           () -> {
-            prefetch.run();
             Runnable result = task.get();
             context.coordinator().execute(() -> finishTask(result));
           });

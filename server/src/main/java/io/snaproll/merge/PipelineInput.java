@@ -5,11 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What the replicas of a {@link MergePipeline} read together. The coordinator thread owns it. */
 sealed interface PipelineInput permits EventInput, ExchangeInput {
-  /**
-   * {@code rowCount} estimates the work, in events of a key bucket. {@code prefetch} runs on each
-   * worker before its merges.
-   */
-  record Step(long rowCount, Runnable prefetch) {}
+  /** {@code rowCount} estimates the work, in events of a key bucket. */
+  record Step(long rowCount) {}
 
   /** Returns the last snapshot that was handed out whole. */
   long getTakenSnapshotId();

@@ -4,6 +4,7 @@ import io.snaproll.common.ByteWriter;
 import io.snaproll.lake.BucketLayout;
 import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.merge.index.Prefetch;
+import io.snaproll.schema.Column;
 import io.snaproll.schema.RowBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -29,7 +30,36 @@ record SnapshotEvents(
   private static final int MAX_EXPECTED_KEY_BYTES = 64;
 
   /** The rows of a batch that belong to one bucket, in event order, and their keys. */
-  record BucketEvents(RowBatch rows, IntArrayList rowIndexes, KeyBatch keys) {}
+  record BucketEvents(RowBatch rows, IntArrayList rowIndexes, KeyBatch keys) {
+    /**
+     * Overlaps the cache misses of the events from {@code start} to before {@code end}. A bucket
+     * has only every few rows, so each of its values is in a cache line of its own.
+     */
+    void prefetchRows(int start, int end) {
+      int[] indexes = rowIndexes.elements();
+      long bits = 0;
+      List<Column> columns = rows.table().columns();
+      for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+        boolean[] nulls = rows.nullArray(columnIndex);
+        if (columns.get(columnIndex).type().isVarchar()) {
+          byte[][] texts = rows.bytesArray(columnIndex);
+          for (int i = start; i < end; i++) {
+            bits += texts[indexes[i]].length + (nulls[indexes[i]] ? 1 : 0);
+          }
+          for (int i = start; i < end; i++) {
+            byte[] text = texts[indexes[i]];
+            bits += text.length == 0 ? 0 : text[text.length - 1];
+          }
+        } else {
+          long[] numbers = rows.longArray(columnIndex);
+          for (int i = start; i < end; i++) {
+            bits += numbers[indexes[i]] + (nulls[indexes[i]] ? 1 : 0);
+          }
+        }
+      }
+      Prefetch.consume(bits);
+    }
+  }
 
   /** A bucket without a row in the batch has null. */
   record PartitionedBatch(RowBatch rows, @Nullable BucketEvents[] eventsByBucketId) {}
@@ -87,28 +117,6 @@ record SnapshotEvents(
       }
     }
     return selected;
-  }
-
-  /**
-   * Moves the rows to this thread's cache in one sequential pass. A bucket reads every few rows of
-   * each column, which would miss the cache one line at a time.
-   */
-  void prefetchRows() {
-    long bits = 0;
-    for (PartitionedBatch batch : batches) {
-      RowBatch rows = batch.rows();
-      boolean[] varchars = RowCodec.flagVarchars(rows.table());
-      for (int columnIndex = 0; columnIndex < varchars.length; columnIndex++) {
-        for (int i = 0; i < rows.rowCount(); i += Long.BYTES) {
-          bits +=
-              varchars[columnIndex]
-                  ? rows.getBytes(columnIndex, i).length
-                  : rows.getLong(columnIndex, i);
-          bits += rows.isNull(columnIndex, i) ? 1 : 0;
-        }
-      }
-    }
-    Prefetch.consume(bits);
   }
 
   private static @Nullable BucketEvents[] partition(

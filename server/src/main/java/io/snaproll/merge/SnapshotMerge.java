@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * any change. One thread at a time uses it.
  */
 final class SnapshotMerge {
+  private static final int PREFETCHED_EVENT_COUNT = 64;
+
   /** What the snapshots of one merge share. */
   record Context(
       BucketEntries entries,
@@ -106,6 +108,10 @@ final class SnapshotMerge {
       for (; eventIndex < events.keys().size(); eventIndex++, eventOrdinal++) {
         if (chunks.shouldYield()) {
           return false;
+        }
+        if (eventIndex % PREFETCHED_EVENT_COUNT == 0) {
+          events.prefetchRows(
+              eventIndex, Math.min(eventIndex + PREFETCHED_EVENT_COUNT, events.keys().size()));
         }
         if (phase == Phase.STORING) {
           storeEvent(events);
