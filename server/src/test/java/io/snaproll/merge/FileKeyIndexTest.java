@@ -163,7 +163,8 @@ final class FileKeyIndexTest {
     for (int i = 0; i < 20_000; i++) {
       rows.put("k" + i, "v" + i);
     }
-    IndexRows.write(index, 1, rows);
+    index.write(1, createOverlay(rows));
+    index.compact(Tier.SMALL);
     List<String> keys = List.copyOf(rows.keySet());
     assertValues(index, keys, rows);
     Path run = listLocalFiles().getFirst().toRealPath();
