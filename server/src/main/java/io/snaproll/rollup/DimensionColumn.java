@@ -8,13 +8,12 @@ import java.util.Arrays;
 
 /**
  * One dimension's value for each series, and a posting list of the series of each value. The writer
- * fills a list before it publishes its length or its offset, so readers need no lock. The arrays
- * have a fixed capacity, and a full column is replaced by a copy.
+ * fills a list before it publishes its length or its offset, so readers need no lock.
  *
  * <p>A list is its length, the two halves of the value's number, and the series. Its capacity is
  * the next power of two, and a full list moves to the end of the array.
  */
-final class DimensionColumn {
+final class DimensionColumn extends ValueColumn {
   static final int NO_LIST = -1;
 
   private static final VarHandle LONGS = MethodHandles.arrayElementVarHandle(long[].class);
@@ -43,6 +42,7 @@ final class DimensionColumn {
     this.lists = lists;
   }
 
+  @Override
   DimensionValue getValue(int seriesIndex) {
     return values[seriesIndex];
   }
@@ -84,7 +84,7 @@ final class DimensionColumn {
     System.arraycopy(lists, list + HEADER_LENGTH, target, offset, count);
   }
 
-  /** Returns this column, or a copy if it has no room for a series. Writer only. */
+  @Override
   DimensionColumn ensureCapacity(int seriesIndex, DimensionValue value) {
     int neededLength = listsLength + computeNewListLength(findList(value));
     boolean bucketsFull = HashBuckets.isFull(buckets, listCount);
@@ -102,7 +102,8 @@ final class DimensionColumn {
     return copy;
   }
 
-  /** Series with equal values share one instance. Writer only. */
+  /** Series with equal values share one instance. */
+  @Override
   void addSeries(int seriesIndex, DimensionValue value) {
     int oldList = findList(value);
     int count = oldList == NO_LIST ? 0 : lists[oldList];
@@ -132,11 +133,12 @@ final class DimensionColumn {
     LONGS.setRelease(buckets, bucket, HashBuckets.createElement(hash, list));
   }
 
+  @Override
   long estimateSizeBytes() {
     return estimateArrayBytes() + (long) listCount * VALUE_SIZE_BYTES + textBytes;
   }
 
-  /** Leaves out the values, which a copy of the column shares. */
+  @Override
   long estimateArrayBytes() {
     return ArrayFootprint.estimateBytes(values.length, Long.BYTES)
         + ArrayFootprint.estimateBytes(buckets.length, Long.BYTES)

@@ -1,5 +1,6 @@
 package io.snaproll.rollup;
 
+import io.snaproll.schema.View;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.common.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -16,7 +17,7 @@ final class SeriesCatalog {
   private final TableLayout layout;
 
   /** By dimension index; the columns of dimensions that do not identify a series are empty. */
-  private final DimensionColumn[] columns;
+  private final ValueColumn[] columns;
 
   private volatile int seriesCount;
 
@@ -27,11 +28,17 @@ final class SeriesCatalog {
 
   SeriesCatalog(TableLayout layout) {
     this.layout = layout;
-    columns = new DimensionColumn[layout.view().storedDimensions().size()];
-    Arrays.setAll(columns, _ -> new DimensionColumn());
+    columns = new ValueColumn[layout.view().storedDimensions().size()];
+    View view = layout.view();
+    Arrays.setAll(
+        columns,
+        i ->
+            SeriesFilter.hasIndex(view, i)
+                ? new DimensionColumn()
+                : new RowColumn(view.storedDimensions().get(i).type().isVarchar()));
   }
 
-  private SeriesCatalog(SeriesCatalog source, DimensionColumn[] columns) {
+  private SeriesCatalog(SeriesCatalog source, ValueColumn[] columns) {
     this.columns = columns;
     layout = source.layout;
     seriesCount = source.seriesCount;
@@ -47,6 +54,10 @@ final class SeriesCatalog {
     return columns[dimension].getValue(seriesIndex);
   }
 
+  private DimensionColumn getIndex(int dimension) {
+    return (DimensionColumn) columns[dimension];
+  }
+
   int[] listSeries() {
     int[] series = new int[seriesCount];
     Arrays.setAll(series, i -> i);
@@ -55,14 +66,14 @@ final class SeriesCatalog {
 
   /** Loads the cache lines that {@link #findSeries} reads. */
   long prefetchList(int dimension, DimensionValue value) {
-    return columns[dimension].prefetchList((int) value.computeShardHash());
+    return getIndex(dimension).prefetchList((int) value.computeShardHash());
   }
 
   /**
    * Returns the series that have {@code value}, or null if there are more than {@code maxCount}.
    */
   int @Nullable [] findSeries(int dimension, DimensionValue value, int maxCount) {
-    DimensionColumn column = columns[dimension];
+    DimensionColumn column = getIndex(dimension);
     int list = column.findList(value);
     int count = list == DimensionColumn.NO_LIST ? 0 : column.countSeries(list, seriesCount);
     if (count > maxCount) {
@@ -76,8 +87,8 @@ final class SeriesCatalog {
   }
 
   int countSeries(int dimension, DimensionValue value) {
-    int list = columns[dimension].findList(value);
-    return list == DimensionColumn.NO_LIST ? 0 : columns[dimension].countSeries(list, seriesCount);
+    int list = getIndex(dimension).findList(value);
+    return list == DimensionColumn.NO_LIST ? 0 : getIndex(dimension).countSeries(list, seriesCount);
   }
 
   /**
@@ -86,7 +97,7 @@ final class SeriesCatalog {
    * first.
    */
   int @Nullable [] findOneSeries(SeriesFilter filter, DimensionValue value, int maxCount) {
-    DimensionColumn column = columns[filter.indexedDimension()];
+    DimensionColumn column = getIndex(filter.indexedDimension());
     int list = column.findList(value);
     int count = list == DimensionColumn.NO_LIST ? 0 : column.countSeries(list, seriesCount);
     int[] series = new int[1];
@@ -110,7 +121,7 @@ final class SeriesCatalog {
     if (filter.indexedDimension() < 0) {
       return seriesCount;
     }
-    DimensionColumn column = columns[filter.indexedDimension()];
+    DimensionColumn column = getIndex(filter.indexedDimension());
     int count = 0;
     for (DimensionValue value : findIndexedValues(filter)) {
       int list = column.findList(value);
@@ -128,7 +139,7 @@ final class SeriesCatalog {
       }
       return;
     }
-    DimensionColumn column = columns[filter.indexedDimension()];
+    DimensionColumn column = getIndex(filter.indexedDimension());
     for (DimensionValue value : findIndexedValues(filter)) {
       int list = column.findList(value);
       int count =
@@ -177,9 +188,9 @@ final class SeriesCatalog {
     SeriesCatalog target = this;
     for (int dimension : layout.seriesDimensions()) {
       DimensionValue value = values[dimension];
-      DimensionColumn column = columns[dimension].ensureCapacity(seriesIndex, value);
+      ValueColumn column = columns[dimension].ensureCapacity(seriesIndex, value);
       if (column != columns[dimension]) {
-        DimensionColumn[] newColumns = target.columns.clone();
+        ValueColumn[] newColumns = target.columns.clone();
         newColumns[dimension] = column;
         target = new SeriesCatalog(target, newColumns);
       }
@@ -194,7 +205,7 @@ final class SeriesCatalog {
   }
 
   long estimateSizeBytes() {
-    return Arrays.stream(columns).mapToLong(DimensionColumn::estimateSizeBytes).sum();
+    return Arrays.stream(columns).mapToLong(ValueColumn::estimateSizeBytes).sum();
   }
 
   /**
@@ -217,7 +228,7 @@ final class SeriesCatalog {
   }
 
   private int[] readLists(SeriesFilter filter) {
-    DimensionColumn column = columns[filter.indexedDimension()];
+    DimensionColumn column = getIndex(filter.indexedDimension());
     DimensionValue[] values = findIndexedValues(filter);
     int[] series = IntArrays.EMPTY_ARRAY;
     int length = 0;

@@ -39,6 +39,7 @@ public final class SeriesFilter {
     DimensionValue[] listedValues = NO_VALUES;
     for (int i = 0; i < filters.length; i++) {
       if (i != view.timeDimensionIndex()
+          && hasIndex(view, i)
           && filters[i] instanceof DimensionFilter.ValueList list
           && (!totals || TotalsDimensions.contains(view, i))
           && (dimension < 0 || i == view.shardDimensionIndex())) {
@@ -48,6 +49,10 @@ public final class SeriesFilter {
     }
     indexedDimension = dimension;
     values = listedValues;
+  }
+
+  static boolean hasIndex(View view, int dimension) {
+    return view.findRowKey() == null || dimension == view.shardDimensionIndex();
   }
 
   /** Returns -1 if no dimension has a list. */
