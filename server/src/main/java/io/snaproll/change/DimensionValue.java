@@ -94,13 +94,17 @@ public final class DimensionValue implements Comparable<DimensionValue> {
 
   /** Returns the shard of this value of a shard dimension. Stored data depends on the result. */
   public int computeShardId(int shardCount) {
-    return (int) Math.unsignedMultiplyHigh(computeShardHash(), shardCount);
+    return computeShardId(computeShardHash(), shardCount);
+  }
+
+  public static int computeShardId(long shardHash, int shardCount) {
+    return (int) Math.unsignedMultiplyHigh(shardHash, shardCount);
   }
 
   /** Returns the shard of a dimension of {@code contribution}, without allocating. */
   static int computeShardId(Contribution contribution, int index, int shardCount) {
     long hash = computeShardHash(contribution.getLong(index), findText(contribution, index));
-    return (int) Math.unsignedMultiplyHigh(hash, shardCount);
+    return computeShardId(hash, shardCount);
   }
 
   /** Returns the hash of which each shard has one contiguous range. */

@@ -453,7 +453,7 @@ final class QueryExecutor {
                   action.accept(
                       query.partition().isWhole()
                           ? part
-                          : query.partition().filterSeries(reader, part, query.keyDimensions()));
+                          : query.partition().filterSeries(reader, part, query));
                 }));
   }
 

@@ -1,5 +1,6 @@
 package io.snaproll.query.plan;
 
+import java.util.BitSet;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.CellConsumer;
@@ -20,6 +21,14 @@ public record KeyPartition(int index, int count, int timeIndex, int timeCount) {
 
   /** Splits by key come first, because each part of a split by time scans all of the series. */
   private static final int KEY_PARTS_PER_TIME_PART = 512;
+
+  /**
+   * The first two splits of current rows follow the leading bits of the shard hash, so that a part
+   * does not scan all shards again.
+   */
+  private static final int SHARD_BITS = 6;
+
+  private static final int SHARD_MASK = (1 << SHARD_BITS) - 1;
 
   @JsonIgnore
   public boolean isWhole() {
@@ -69,13 +78,34 @@ public record KeyPartition(int index, int count, int timeIndex, int timeCount) {
     };
   }
 
-  /** Returns those of {@code series} whose values of {@code keyDimensions} are in the partition. */
-  public int[] filterSeries(TableReader reader, int[] series, int[] keyDimensions) {
+  private static boolean followsShards(Query query) {
+    View view = query.view();
+    return view.findRowKey() != null && query.getKeyPosition(view.shardDimensionIndex()) >= 0;
+  }
+
+  /** Removes the shards that have no row of the partition. */
+  void retainShards(Query query, BitSet shardIds, int shardCount) {
+    if (count > 1 && followsShards(query)) {
+      long firstHash = Long.reverse(index & SHARD_MASK);
+      long lastHash = firstHash | (-1L >>> Math.min(SHARD_BITS, Integer.numberOfTrailingZeros(count)));
+      shardIds.clear(0, DimensionValue.computeShardId(firstHash, shardCount));
+      shardIds.clear(DimensionValue.computeShardId(lastHash, shardCount) + 1, shardCount);
+    }
+  }
+
+  /** Returns those of {@code series} whose keys in {@code query} are in the partition. */
+  public int[] filterSeries(TableReader reader, int[] series, Query query) {
     long[] hashes = new long[series.length];
     DimensionValue[] values = new DimensionValue[series.length];
-    for (int dimension : keyDimensions) {
+    for (int dimension : query.keyDimensions()) {
       reader.copyValues(dimension, series, values, 0, 1);
       Arrays.setAll(hashes, i -> HashCommon.mix(hashes[i]) + values[i].computeShardHash());
+    }
+    if (followsShards(query)) {
+      reader.copyValues(query.view().shardDimensionIndex(), series, values, 0, 1);
+      Arrays.setAll(
+          hashes,
+          i -> (hashes[i] << SHARD_BITS) | (Long.reverse(values[i].computeShardHash()) & SHARD_MASK));
     }
     return IntStream.range(0, series.length)
         .filter(i -> (hashes[i] & (count - 1)) == index)

@@ -158,6 +158,7 @@ public final class Query {
     } else {
       shardIds.set(0, shardCount);
     }
+    partition.retainShards(this, shardIds, shardCount);
     return shardIds;
   }
 

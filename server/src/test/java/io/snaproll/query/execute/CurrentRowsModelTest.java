@@ -1,5 +1,7 @@
 package io.snaproll.query.execute;
 
+import io.snaproll.query.plan.Query;
+import io.snaproll.query.plan.KeyPartition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.query.RollupFixture;
@@ -74,6 +76,35 @@ final class CurrentRowsModelTest {
       int readId = random.nextInt(oldestId, id + 1);
       checkPages(fixture, readId, snapshots.get(readId));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5, 64, 100})
+  void partitionsOfAnExportHaveEachRowOnceAndSkipShards(int shardCount) {
+    RollupFixture sharded = new RollupFixture(DDL, shardCount);
+    for (long id = 0; id < 2_000; id++) {
+      sharded.addRow(new Row(id, "s" + id % 300, 0L, 0).toValues());
+    }
+    long snapshotId = sharded.commitSnapshot();
+    Query query = sharded.parser.parse("t?format=csv");
+    List<String> expectedLines = listCsvRows(sharded, query, snapshotId);
+    List<KeyPartition> partitions = List.of(KeyPartition.WHOLE);
+
+    for (int depth = 1; depth <= 3; depth++) {
+      partitions = partitions.stream().flatMap(part -> part.split(query).stream()).toList();
+      List<String> lines = new ArrayList<>();
+      for (KeyPartition partition : partitions) {
+        Query part = query.restrictTo(partition);
+        assertThat(part.shardIds(shardCount).cardinality())
+            .isLessThanOrEqualTo(2 + shardCount / Math.min(64, partitions.size()));
+        lines.addAll(listCsvRows(sharded, part, snapshotId));
+      }
+      assertThat(lines.stream().sorted()).hasSize(2_000).isEqualTo(expectedLines);
+    }
+  }
+
+  private static List<String> listCsvRows(RollupFixture source, Query query, long snapshotId) {
+    return RollupFixture.formatCsv(source.runQuery(query, snapshotId)).lines().skip(1).sorted().toList();
   }
 
   /** A row that returns has a series in an older segment. */
