@@ -55,9 +55,12 @@ public record Erasures(
     return phase == Phase.KEY_INDEX || phase == Phase.EVENT_FILES;
   }
 
-  /** A backfill that has not begun waits, because it may read the values that are being erased. */
-  public boolean delaysBackfill(long position) {
-    return position == 0 && rewritesData();
+  /** The current rows that an erasure discards are not built while it changes their values. */
+  public boolean delaysBackfill(SchemaHistory history, int schemaVersion) {
+    return rewritesData()
+        && schemaVersion >= 1
+        && schemaVersion <= history.changes().size()
+        && history.changes().get(schemaVersion - 1).definition().discardsRows();
   }
 
   /** Returns whether the last erasure waits for the deletion of {@code files}. */

@@ -444,7 +444,7 @@ public final class LakeState {
       case Command.ReportOperators report ->
           schemaChanges.reportOperators(report, entry.snapshotId());
       case Command.TakeBackfillStep step ->
-          getErasures().delaysBackfill(step.startPosition())
+          getErasures().delaysBackfill(schemaChanges.getHistory(), step.schemaVersion())
               ? new Outcome.Applied()
               : schemaChanges.takeStep(step, entry);
       case Command.ReportBackfill report ->

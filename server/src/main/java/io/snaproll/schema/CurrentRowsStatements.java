@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class CurrentRowsStatements {
   static final String TIME_OPTION = "time_column";
   static final String SORT_OPTION = "sort_columns";
+  static final String DISCARD_SUFFIX = " DISCARD CURRENT ROWS";
 
-  /** Each column of a row has an index on the heap, and a scan decodes them all. */
+  /** A read decodes all columns of each row. */
   private static final int MAX_COLUMN_COUNT = 1_000;
 
   private final List<Table> tables;
@@ -33,7 +34,7 @@ final class CurrentRowsStatements {
 
   /** Returns the statement by which an erasure replaces a table's rows at all snapshots. */
   static String formatDiscard(Table table) {
-    return "ALTER TABLE \"%s\" DISCARD CURRENT ROWS".formatted(table.name());
+    return "ALTER TABLE \"" + table.name() + '"' + DISCARD_SUFFIX;
   }
 
   /** Returns false, and reads nothing, if the statement is of another kind. */

@@ -77,6 +77,11 @@ public record SchemaDefinition(
     return capture(base, CurrentRowsStatements.formatDiscard(table));
   }
 
+  /** Returns whether {@link #captureDiscard} could have returned this. It compiles nothing. */
+  public boolean discardsRows() {
+    return ddl.endsWith(CurrentRowsStatements.DISCARD_SUFFIX);
+  }
+
   public Schema compile() {
     return SchemaCompiler.compile(null, this);
   }

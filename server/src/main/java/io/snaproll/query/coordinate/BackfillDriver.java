@@ -8,6 +8,7 @@ import io.snaproll.cluster.Peers;
 import io.snaproll.cluster.Proposer;
 import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.Erasures;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.OperatorReport;
@@ -296,8 +297,10 @@ public final class BackfillDriver {
   }
 
   private List<Backfill> listActiveBackfills() {
-    return lake.catalog().getVersions().listActiveBackfills().stream()
-        .filter(backfill -> !lake.catalog().getErasures().delaysBackfill(backfill.getPosition()))
+    SchemaCatalog.Versions versions = lake.catalog().getVersions();
+    Erasures erasures = lake.catalog().getErasures();
+    return versions.listActiveBackfills().stream()
+        .filter(backfill -> !erasures.delaysBackfill(versions.history(), backfill.schemaVersion()))
         .toList();
   }
 }
