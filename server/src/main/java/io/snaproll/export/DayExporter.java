@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * so consecutive small days share one, and a large day takes several. One thread uses it.
  */
 final class DayExporter {
-  private static final long READ_ROW_COUNT = 500_000;
+  /** An export of more rows of a typical width is read in several partitions. */
+  private static final long READ_ROW_COUNT = 250_000;
+
   private static final long MAX_BUFFERED_BYTES = 48 << 20;
 
   /** Keeps the snapshot readable. It is called before each read. */

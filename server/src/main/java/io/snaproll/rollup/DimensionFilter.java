@@ -34,6 +34,14 @@ public sealed interface DimensionFilter {
     }
   }
 
+  /** Matches the values whose shard hash is in a closed, unsigned interval. No query has it. */
+  record HashRange(long firstHash, long lastHash) implements DimensionFilter {
+    @Override
+    public boolean matches(DimensionValue value) {
+      return Long.compareUnsigned(value.computeShardHash() - firstHash, lastHash - firstHash) <= 0;
+    }
+  }
+
   /** One end of a {@link Range}. */
   record Bound(DimensionValue value, boolean inclusive) {}
 }

@@ -86,7 +86,11 @@ final class LayeredRows {
 
   private MergedRows openBase(@Nullable DimensionValue shardValue, boolean descending) {
     return new MergedRows(
-        base.layers(), shardValue, filter.filters()[layout.findRowTimeDimension()], descending);
+        base.layers(),
+        shardValue,
+        filter.filters()[layout.view().shardDimensionIndex()],
+        filter.filters()[layout.findRowTimeDimension()],
+        descending);
   }
 
   private long getTime(ResolvedSeries series) {

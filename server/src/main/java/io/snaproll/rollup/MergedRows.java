@@ -15,20 +15,23 @@ import org.jspecify.annotations.Nullable;
  * value's other times with two. One thread owns it.
  */
 final class MergedRows {
+  private final @Nullable DimensionFilter shardFilter;
   private final byte[] firstTime;
   private final byte[] lastTime;
   private final int step;
   private final LayerCursor[] cursors;
 
   /**
-   * @param shardValue null for all, in the order of their hashes
+   * @param shardValue null for all that {@code shardFilter} matches, in the order of their hashes
    * @param descending requires a {@code shardValue}
    */
   MergedRows(
       List<SegmentTable> layers,
       @Nullable DimensionValue shardValue,
+      @Nullable DimensionFilter shardFilter,
       @Nullable DimensionFilter timeFilter,
       boolean descending) {
+    this.shardFilter = shardFilter;
     firstTime = StoredKeys.encodeRowTime(findLowerBound(timeFilter));
     lastTime = StoredKeys.encodeRowTime(findUpperBound(timeFilter));
     step = descending ? -1 : 1;
@@ -99,8 +102,11 @@ final class MergedRows {
 
     private void loadKey() {
       while (remainingCount <= 0 && nextValueIndex < layer.seriesCount()) {
-        byte[] prefix = StoredKeys.copyPrefix(layer.getKey(nextValueIndex));
-        selectRange(prefix);
+        DimensionValue value = StoredKeys.decodeLeadingValue(layer.getKey(nextValueIndex));
+        byte[] prefix = StoredKeys.encodePrefix(value);
+        if (shardFilter == null || shardFilter.matches(value)) {
+          selectRange(prefix);
+        }
         nextValueIndex = layer.findPrefixBound(prefix, true);
       }
       key = remainingCount > 0 ? layer.getKey(index) : null;

@@ -51,7 +51,9 @@ final class RowColumn extends ValueColumn {
 
   @Override
   RowColumn ensureCapacity(int seriesIndex, DimensionValue value) {
-    return seriesIndex < nulls.length ? this : new RowColumn(this, seriesIndex + seriesIndex / 2 + 4);
+    return seriesIndex < nulls.length
+        ? this
+        : new RowColumn(this, seriesIndex + seriesIndex / 2 + 4);
   }
 
   @Override

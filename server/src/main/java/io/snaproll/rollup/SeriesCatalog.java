@@ -1,8 +1,8 @@
 package io.snaproll.rollup;
 
-import io.snaproll.schema.View;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.common.ByteWriter;
+import io.snaproll.schema.View;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.function.IntConsumer;

@@ -7,7 +7,6 @@ import io.snaproll.change.DimensionValue;
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.function.IntFunction;
 
 /**
@@ -72,11 +71,8 @@ final class StoredKeys {
     return values;
   }
 
-  /** Returns the {@link #encodePrefix} with which {@code key} starts. */
-  static byte[] copyPrefix(byte[] key) {
-    ByteReader reader = new ByteReader(key, Integer.BYTES);
-    var _ = DimensionValue.read(reader);
-    return Arrays.copyOf(key, reader.position());
+  static DimensionValue decodeLeadingValue(byte[] key) {
+    return DimensionValue.read(new ByteReader(key, Integer.BYTES));
   }
 
   /** Returns a number that sorts like the time of a row. No column holds NULL's. */

@@ -40,7 +40,7 @@ public final class TimeRanges {
                   ? MIN_TIME
                   : Math.max(MIN_TIME, lower.value().number() + (lower.inclusive() ? 0 : 1)),
               upper == null ? NULL_TIME - 1 : upper.value().number() - (upper.inclusive() ? 0 : 1));
-      case DimensionFilter.NullOr _ ->
+      case DimensionFilter.NullOr _, DimensionFilter.HashRange _ ->
           throw new IllegalArgumentException("filter=" + filter + " is not for a time dimension");
     };
   }

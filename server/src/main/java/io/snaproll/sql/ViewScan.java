@@ -178,8 +178,8 @@ final class ViewScan {
           Stream.concat(Stream.ofNullable(range.lower()), Stream.ofNullable(range.upper()))
               .map(DimensionFilter.Bound::value)
               .toList();
-      case DimensionFilter.NullOr _ ->
-          throw new IllegalArgumentException("filter=" + filter + " is of a hidden dimension");
+      case DimensionFilter.NullOr _, DimensionFilter.HashRange _ ->
+          throw new IllegalArgumentException("filter=" + filter + " is internal");
     };
   }
 

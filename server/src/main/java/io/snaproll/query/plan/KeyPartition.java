@@ -1,15 +1,16 @@
 package io.snaproll.query.plan;
 
-import java.util.BitSet;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.CellConsumer;
+import io.snaproll.rollup.DimensionFilter;
 import io.snaproll.rollup.TableReader;
 import io.snaproll.schema.View;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result rows whose key has a hash of {@code index} modulo {@code count}, and whose time has a
@@ -23,10 +24,10 @@ public record KeyPartition(int index, int count, int timeIndex, int timeCount) {
   private static final int KEY_PARTS_PER_TIME_PART = 512;
 
   /**
-   * The first two splits of current rows follow the leading bits of the shard hash, so that a part
-   * does not scan all shards again.
+   * The first three splits of current rows follow the leading bits of the shard hash, so that a
+   * part does not scan all shards again.
    */
-  private static final int SHARD_BITS = 6;
+  private static final int SHARD_BITS = 9;
 
   private static final int SHARD_MASK = (1 << SHARD_BITS) - 1;
 
@@ -79,18 +80,20 @@ public record KeyPartition(int index, int count, int timeIndex, int timeCount) {
   }
 
   private static boolean followsShards(Query query) {
-    View view = query.view();
-    return view.findRowKey() != null && query.getKeyPosition(view.shardDimensionIndex()) >= 0;
+    int shardIndex = query.view().shardDimensionIndex();
+    return query.view().findRowKey() != null
+        && query.getKeyPosition(shardIndex) >= 0
+        && !(query.filters()[shardIndex] instanceof DimensionFilter.ValueList);
   }
 
-  /** Removes the shards that have no row of the partition. */
-  void retainShards(Query query, BitSet shardIds, int shardCount) {
-    if (count > 1 && followsShards(query)) {
-      long firstHash = Long.reverse(index & SHARD_MASK);
-      long lastHash = firstHash | (-1L >>> Math.min(SHARD_BITS, Integer.numberOfTrailingZeros(count)));
-      shardIds.clear(0, DimensionValue.computeShardId(firstHash, shardCount));
-      shardIds.clear(DimensionValue.computeShardId(lastHash, shardCount) + 1, shardCount);
+  /** Returns the shard hashes of the partition's rows, or null if it may have any. */
+  DimensionFilter.@Nullable HashRange findShardHashes(Query query) {
+    if (count == 1 || !followsShards(query)) {
+      return null;
     }
+    long firstHash = Long.reverse(index & SHARD_MASK);
+    int bitCount = Math.min(SHARD_BITS, Integer.numberOfTrailingZeros(count));
+    return new DimensionFilter.HashRange(firstHash, firstHash | (-1L >>> bitCount));
   }
 
   /** Returns those of {@code series} whose keys in {@code query} are in the partition. */
@@ -105,7 +108,9 @@ public record KeyPartition(int index, int count, int timeIndex, int timeCount) {
       reader.copyValues(query.view().shardDimensionIndex(), series, values, 0, 1);
       Arrays.setAll(
           hashes,
-          i -> (hashes[i] << SHARD_BITS) | (Long.reverse(values[i].computeShardHash()) & SHARD_MASK));
+          i ->
+              (hashes[i] << SHARD_BITS)
+                  | (Long.reverse(values[i].computeShardHash()) & SHARD_MASK));
     }
     return IntStream.range(0, series.length)
         .filter(i -> (hashes[i] & (count - 1)) == index)

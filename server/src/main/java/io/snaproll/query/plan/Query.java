@@ -158,7 +158,11 @@ public final class Query {
     } else {
       shardIds.set(0, shardCount);
     }
-    partition.retainShards(this, shardIds, shardCount);
+    DimensionFilter.HashRange hashes = partition.findShardHashes(this);
+    if (hashes != null) {
+      shardIds.clear(0, DimensionValue.computeShardId(hashes.firstHash(), shardCount));
+      shardIds.clear(DimensionValue.computeShardId(hashes.lastHash(), shardCount) + 1, shardCount);
+    }
     return shardIds;
   }
 
@@ -171,7 +175,13 @@ public final class Query {
   }
 
   public SeriesFilter createSeriesFilter() {
-    return new SeriesFilter(view, readsTotals(), filters, timeRanges);
+    @Nullable DimensionFilter[] seriesFilters = filters;
+    DimensionFilter.HashRange hashes = partition.findShardHashes(this);
+    if (hashes != null && filters[view.shardDimensionIndex()] == null) {
+      seriesFilters = filters.clone();
+      seriesFilters[view.shardDimensionIndex()] = hashes;
+    }
+    return new SeriesFilter(view, readsTotals(), seriesFilters, timeRanges);
   }
 
   /** Returns a filter or null for each stored dimension. */

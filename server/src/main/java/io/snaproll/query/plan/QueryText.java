@@ -39,7 +39,7 @@ final class QueryText {
   private void appendFilter(Column dimension, @Nullable DimensionFilter filter) {
     switch (filter) {
       case null -> {}
-      case DimensionFilter.NullOr _ ->
+      case DimensionFilter.NullOr _, DimensionFilter.HashRange _ ->
           throw new IllegalArgumentException("filter=" + filter + " has no text");
       case DimensionFilter.ValueList(DimensionValue[] values) -> {
         for (int i = 0; i < values.length; i++) {

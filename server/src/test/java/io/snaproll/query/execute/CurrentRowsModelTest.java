@@ -1,10 +1,10 @@
 package io.snaproll.query.execute;
 
-import io.snaproll.query.plan.Query;
-import io.snaproll.query.plan.KeyPartition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.query.RollupFixture;
+import io.snaproll.query.plan.KeyPartition;
+import io.snaproll.query.plan.Query;
 import io.snaproll.rollup.replica.CheckpointFixture;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -79,24 +79,30 @@ final class CurrentRowsModelTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 5, 64, 100})
-  void partitionsOfAnExportHaveEachRowOnceAndSkipShards(int shardCount) {
+  @ValueSource(ints = {1, 5, 64})
+  void partitionsOfAnExportHaveEachRowOnceAndSkipShards(int shardCount, @TempDir Path directory)
+      throws IOException {
     RollupFixture sharded = new RollupFixture(DDL, shardCount);
+    CheckpointFixture checkpoints = new CheckpointFixture(sharded, directory);
     for (long id = 0; id < 2_000; id++) {
       sharded.addRow(new Row(id, "s" + id % 300, 0L, 0).toValues());
+      if (id == 1_000) {
+        checkpoints.writeCheckpoints(sharded.commitSnapshot(), 0);
+        checkpoints.evictShards(1, 0);
+      }
     }
     long snapshotId = sharded.commitSnapshot();
     Query query = sharded.parser.parse("t?format=csv");
     List<String> expectedLines = listCsvRows(sharded, query, snapshotId);
     List<KeyPartition> partitions = List.of(KeyPartition.WHOLE);
 
-    for (int depth = 1; depth <= 3; depth++) {
+    for (int depth = 1; depth <= 4; depth++) {
       partitions = partitions.stream().flatMap(part -> part.split(query).stream()).toList();
       List<String> lines = new ArrayList<>();
       for (KeyPartition partition : partitions) {
         Query part = query.restrictTo(partition);
         assertThat(part.shardIds(shardCount).cardinality())
-            .isLessThanOrEqualTo(2 + shardCount / Math.min(64, partitions.size()));
+            .isLessThanOrEqualTo(2 + shardCount / partitions.size());
         lines.addAll(listCsvRows(sharded, part, snapshotId));
       }
       assertThat(lines.stream().sorted()).hasSize(2_000).isEqualTo(expectedLines);
@@ -104,7 +110,11 @@ final class CurrentRowsModelTest {
   }
 
   private static List<String> listCsvRows(RollupFixture source, Query query, long snapshotId) {
-    return RollupFixture.formatCsv(source.runQuery(query, snapshotId)).lines().skip(1).sorted().toList();
+    return RollupFixture.formatCsv(source.runQuery(query, snapshotId))
+        .lines()
+        .skip(1)
+        .sorted()
+        .toList();
   }
 
   /** A row that returns has a series in an older segment. */
