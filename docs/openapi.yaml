@@ -311,6 +311,7 @@ paths:
           schema: { type: string }
           example: -net_cents
         - { name: limit, in: query, schema: { $ref: "#/components/schemas/Count" }, example: 10 }
+        - { name: offset, in: query, description: "The rows to omit first. Only for a table's current rows.", schema: { $ref: "#/components/schemas/Count" } }
         - name: min_snapshot
           in: query
           description: The session token. The answer is at this snapshot or later.
