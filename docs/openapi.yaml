@@ -86,6 +86,7 @@ paths:
                         scale: { type: integer }
                         nullable: { type: boolean }
                         primary_key: { type: boolean }
+                        default_value: { type: [string, "null"], description: "The value of an event that omits the column, if it has a DEFAULT." }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/tables/{table}/rows:
@@ -828,7 +829,7 @@ components:
         application/json:
           schema:
             type: object
-            required: [version, tables, views, seller_views, changes, warnings]
+            required: [version, tables, views, checks, seller_views, changes, warnings]
             properties:
               version: { $ref: "#/components/schemas/Count" }
               tables:
@@ -888,6 +889,20 @@ components:
                             description: How the measure combines under a coarser group_by.
                             type: string
                             enum: [sum, average, minimum, maximum, distinct_count, none]
+              checks:
+                description: The CHECK constraints. One that failed its validation is listed until another takes its name.
+                type: array
+                items:
+                  type: object
+                  required: [table, name, condition, state, schema_version, backfill_percent, failure]
+                  properties:
+                    table: { type: string }
+                    name: { type: string }
+                    condition: { type: [string, "null"] }
+                    state: { type: string, enum: [valid, not_valid, validating, failed] }
+                    schema_version: { type: [integer, "null"], description: The version that started a validation which is running or has failed. }
+                    backfill_percent: { type: integer, minimum: 0, maximum: 100 }
+                    failure: { type: [string, "null"] }
               seller_views:
                 description: The names of the views that are granted to the role seller.
                 type: array

@@ -56,6 +56,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.StageErasurePart.class, name = "stage_erasure_part"),
   @JsonSubTypes.Type(value = Command.StartErasure.class, name = "start_erasure"),
   @JsonSubTypes.Type(value = Command.ReportErasedBuckets.class, name = "report_erased_buckets"),
+  @JsonSubTypes.Type(value = Command.PurgeTable.class, name = "purge_table"),
+  @JsonSubTypes.Type(value = Command.RemovePurgedFiles.class, name = "remove_purged_files"),
   @JsonSubTypes.Type(value = Command.RewritePack.class, name = "rewrite_pack"),
   @JsonSubTypes.Type(value = Command.CompleteErasure.class, name = "complete_erasure"),
   @JsonSubTypes.Type(value = Command.UpdateSource.class, name = "update_source"),
@@ -196,21 +198,23 @@ public sealed interface Command {
 
   /**
    * Applies {@code definition} if the schema is at {@code baseVersion}, for which it compiles.
-   * {@code views} is null in an entry of feature level 1, and {@code sources} if there is none.
+   * {@code views} is null in an entry of feature level 1, and {@code sources} and {@code tables} if
+   * there are none.
    */
   record ChangeSchema(
       int baseVersion,
       SchemaDefinition definition,
       int backfillStepCount,
       @Nullable ViewChanges views,
-      @JsonInclude(JsonInclude.Include.NON_NULL) SourceTables.@Nullable Change sources)
+      @JsonInclude(JsonInclude.Include.NON_NULL) SourceTables.@Nullable Change sources,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TableChanges tables)
       implements Command {
     public ChangeSchema(
         int baseVersion,
         SchemaDefinition definition,
         int backfillStepCount,
         @Nullable ViewChanges views) {
-      this(baseVersion, definition, backfillStepCount, views, null);
+      this(baseVersion, definition, backfillStepCount, views, null, null);
     }
 
     public static ChangeSchema create(
@@ -222,7 +226,8 @@ public sealed interface Command {
           definition,
           backfillStepCount,
           views,
-          SourceTables.findChange(base, changed));
+          SourceTables.findChange(base, changed),
+          TableChanges.compare(base, changed));
     }
   }
 
@@ -272,6 +277,16 @@ public sealed interface Command {
 
   /** Stores keys for a later {@link StartErasure}. From feature level 3. */
   record StageErasurePart(ErasurePart part) implements Command {}
+
+  /** A change of the {@link TablePurges}. From feature level 4. */
+  sealed interface PurgeStep extends Command {}
+
+  /** Lists a dropped table, unless a retained, pinned or tagged snapshot has it. */
+  record PurgeTable(TablePurges.Purge purge) implements PurgeStep {}
+
+  /** Replaces a pack with one that has fewer files of purged tables. */
+  record RemovePurgedFiles(String previousIndexKey, Pack pack, List<String> replacedKeys)
+      implements PurgeStep {}
 
   /** A change of the {@link Erasures}. */
   sealed interface ErasureStep extends Command {}

@@ -23,6 +23,14 @@ public record CursorUpdate(
   /** Begins the name of a table's cursor that each load moves at its start, and never back. */
   public static final String LOAD_FENCE_PREFIX = "load-fence/";
 
+  /** Begins the name of a Kafka partition's cursor. */
+  public static final String KAFKA_PREFIX = "kafka/";
+
+  /** Returns the start of the names of a table's Kafka cursors. */
+  public static String formatKafkaPrefix(String tableName) {
+    return KAFKA_PREFIX + tableName + "/";
+  }
+
   public CursorUpdate(String name, @Nullable String expectedPosition, String position) {
     this(name, expectedPosition, position, null);
   }

@@ -35,6 +35,10 @@ final class Cursors {
         Maps.filterKeys(positionsByName, name -> name.startsWith(namePrefix)));
   }
 
+  void removePositions(String namePrefix) {
+    positionsByName.keySet().removeIf(name -> name.startsWith(namePrefix));
+  }
+
   /** Returns null if every cursor is at its expected position. */
   Outcome.@Nullable Refused findConflict(List<CursorUpdate> updates) {
     for (CursorUpdate update : updates) {

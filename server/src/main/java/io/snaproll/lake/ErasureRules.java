@@ -35,8 +35,9 @@ final class ErasureRules {
                   && SnapshotKeys.parse(pack.indexKey()) < erasures.rewriteSnapshotId();
           case Command.ChangeSchema change ->
               erasures.rewritesData()
-                  && change.views() != null
-                  && !change.views().createdNamesById().isEmpty();
+                  && ((change.views() != null && !change.views().createdNamesById().isEmpty())
+                      || (change.tables() != null
+                          && change.tables().alteredIds().contains(erasures.last().tableId())));
           case Command.StartErasure start ->
               erasures.rewritesData() && !start.erasure().equals(erasures.last());
           default -> false;
@@ -106,7 +107,12 @@ final class ErasureRules {
       case Command.RewritePack rewrite -> {
         if (isCurrent(rewrite.erasureNumber(), Phase.EVENT_FILES)
             && rewrite.lastSnapshotId() > erasures.progress()
-            && packs.tryRewrite(rewrite, entryId, graceEndMillis)) {
+            && packs.tryRewrite(
+                rewrite.previousIndexKey(),
+                rewrite.pack(),
+                rewrite.replacedKeys(),
+                entryId,
+                graceEndMillis)) {
           erasures = erasures.recordRewrite(rewrite.lastSnapshotId(), entryId);
           startQueuedPart(entryId);
         }

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A Parquet file of one table's events, with the CRC-32C of its bytes. It has the first {@code
- * columnCount} columns of the table; those that were added later are NULL.
+ * columnCount} columns of the table; those that were added later have their missing values.
  *
  * @param decodedBytes the heap that its rows occupy; null in a concatenation of files, and in a
  *     file of release 1

@@ -31,6 +31,7 @@ public final class LakeState {
   private final ErasureParts erasureParts;
   private final ErasureRules erasureRules;
   private final FullRebuildRules fullRebuildRules;
+  private final PurgeRules purgeRules;
   private final HoldRules holdRules;
   private final FileRules fileRules;
   private final MembershipRules membershipRules;
@@ -52,6 +53,7 @@ public final class LakeState {
     erasureRules = new ErasureRules(catalog, packs, erasureParts, manifest.erasures());
     fullRebuildRules =
         new FullRebuildRules(catalog, schemaChanges, erasureRules, manifest.fullRebuild());
+    purgeRules = new PurgeRules(schemaChanges, packs);
     sourceRules = new SourceRules(catalog, manifest.sources());
     idempotencyKeys = new IdempotencyKeys(manifest.idempotencyKeys());
     cursors = new Cursors(manifest.cursors(), manifest.loadHistory());
@@ -412,7 +414,14 @@ public final class LakeState {
     if (rebuildConflict != null) {
       return rebuildConflict;
     }
+    Outcome.Refused purgeConflict = purgeRules.findConflict(command);
+    if (purgeConflict != null) {
+      return purgeConflict;
+    }
     return switch (command) {
+      case Command.PurgeStep step ->
+          purgeRules.execute(
+              step, this::getRetention, entry.snapshotId(), getGraceEndLogTime(entry));
       case Command.StartErasure _ when !holdRules.rebuilds.isEmpty() ->
           new Outcome.Refused(
               ErrorCode.CONFLICT, "a tag is being rebuilt; GET /v1/tags reports its progress");
@@ -514,6 +523,12 @@ public final class LakeState {
         schemaChanges.change(change, entry.snapshotId(), rules.maxSchemaChangeCount());
     if (schemaChanges.getHistory().changes().size() > version) {
       sourceRules.changeSchema(change.sources(), entry);
+      if (change.tables() != null) {
+        change
+            .tables()
+            .droppedNames()
+            .forEach(name -> cursors.removePositions(CursorUpdate.formatKafkaPrefix(name)));
+      }
     }
     return outcome;
   }
@@ -523,6 +538,11 @@ public final class LakeState {
     if (!schemaChanges.acceptsEvents(events.schemaVersion())) {
       return new Outcome.Refused(
           ErrorCode.UNAVAILABLE, "a view was created after the events were validated; retry");
+    }
+    if (schemaChanges.isFenced(events)) {
+      return new Outcome.Refused(
+          ErrorCode.UNAVAILABLE,
+          "a table was altered or dropped after the events were validated; retry");
     }
     if (!idempotencyKeys.hasCapacityFor(events.keyedRequests(), rules.maxIdempotencyKeyCount())) {
       return new Outcome.Refused(

@@ -81,15 +81,20 @@ final class Packs {
   }
 
   /** Returns false if the pack was merged or rewritten meanwhile. */
-  boolean tryRewrite(Command.RewritePack rewrite, long entryId, long expiryMillis) {
-    long firstId = rewrite.pack().firstSnapshotId();
+  boolean tryRewrite(
+      String previousIndexKey,
+      Pack pack,
+      List<String> replacedKeys,
+      long entryId,
+      long expiryMillis) {
+    long firstId = pack.firstSnapshotId();
     Pack previous = packsByFirstSnapshotId.get(firstId);
-    if (previous == null || !previous.indexKey().equals(rewrite.previousIndexKey())) {
+    if (previous == null || !previous.indexKey().equals(previousIndexKey)) {
       return false;
     }
-    packsByFirstSnapshotId.put(firstId, rewrite.pack());
+    packsByFirstSnapshotId.put(firstId, pack);
     replacedFiles.addAll(
-        ReplacedFiles.groupKeys(rewrite.replacedKeys(), false, firstId, entryId, expiryMillis));
+        ReplacedFiles.groupKeys(replacedKeys, false, firstId, entryId, expiryMillis));
     return true;
   }
 

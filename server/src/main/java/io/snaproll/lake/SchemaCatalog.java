@@ -28,8 +28,7 @@ public final class SchemaCatalog {
       List<Long> snapshotIds = new ArrayList<>();
       for (Schema schema : schemas) {
         while (snapshotIds.size() < schema.dataflow().stageCount()) {
-          int version = schema.version();
-          snapshotIds.add(version == 0 ? 0 : history.changes().get(version - 1).snapshotId());
+          snapshotIds.add(history.getFirstSnapshotId(schema.version()));
         }
       }
       return List.copyOf(snapshotIds);

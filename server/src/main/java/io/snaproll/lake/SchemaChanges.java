@@ -78,7 +78,9 @@ final class SchemaChanges {
           ErrorCode.UNPROCESSABLE,
           "the lake has its limit of " + maxChangeCount + " schema changes");
     }
-    SchemaHistory changed = history.addChange(command.definition(), entryId);
+    List<Integer> fencedIds = command.tables() == null ? List.of() : command.tables().fencedIds();
+    SchemaHistory changed =
+        history.addChange(new SchemaHistory.Change(entryId, command.definition(), fencedIds));
     ViewChanges views =
         command.views() != null
             ? command.views()
@@ -175,7 +177,7 @@ final class SchemaChanges {
       String reason =
           backfill.viewId() == failed.viewId()
               ? failure
-              : "the replacement of view " + failed.viewName() + " in the same change failed";
+              : "the backfill of " + failed.viewName() + " in the same change failed";
       history = history.putBackfill(backfill.fail(reason), entryId);
     }
   }
@@ -200,8 +202,11 @@ final class SchemaChanges {
       if (replacements.stream().allMatch(backfill -> canSwitch(backfill, sources.get()))) {
         List<Integer> ids = replacements.stream().map(Backfill::viewId).toList();
         List<Integer> replacedIds = ids.stream().map(history.replacedIdsById()::get).toList();
-        List<Integer> droppedIds = replacedIds.stream().filter(this::isUnready).toList();
-        List<Integer> retiredIds = replacedIds.stream().filter(id -> !isUnready(id)).toList();
+        // The validation of a CHECK replaces itself.
+        List<Integer> droppedIds =
+            replacedIds.stream().filter(id -> isUnready(id) || ids.contains(id)).toList();
+        List<Integer> retiredIds =
+            replacedIds.stream().filter(id -> !droppedIds.contains(id)).toList();
         SchemaDefinition definition =
             SchemaDefinition.ofSwitch(
                 describeReplacements(replacements, "are ready"),
@@ -319,6 +324,21 @@ final class SchemaChanges {
       }
     }
     return true;
+  }
+
+  /** Returns whether a later version than that of {@code events} gives them another meaning. */
+  boolean isFenced(Command.CommitEvents events) {
+    for (int i = events.schemaVersion(); i < history.changes().size(); i++) {
+      List<Integer> tableIds = history.changes().get(i).fencedTableIds();
+      if (events.files().stream().anyMatch(file -> tableIds.contains(file.tableId()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void setPurges(TablePurges purges, long entryId) {
+    history = history.withPurges(purges, entryId);
   }
 
   private BucketLayout getBucketLayout() {

@@ -31,11 +31,14 @@ public record SchemaHistory(
     List<Integer> droppedViewIds,
     List<Long> splitSnapshotIds,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Integer> replacedIdsById,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, OperatorReport> operatorReports) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, OperatorReport> operatorReports,
+    TablePurges purges) {
   static final SchemaHistory EMPTY =
-      new SchemaHistory(0, List.of(), Map.of(), List.of(), List.of(), Map.of(), Map.of());
+      new SchemaHistory(
+          0, List.of(), Map.of(), List.of(), List.of(), Map.of(), Map.of(), TablePurges.NONE);
 
   public SchemaHistory {
+    purges = Objects.requireNonNullElse(purges, TablePurges.NONE);
     replacedIdsById = Objects.requireNonNullElse(replacedIdsById, Map.of());
     droppedViewIds = Objects.requireNonNullElse(droppedViewIds, List.of());
     splitSnapshotIds = Objects.requireNonNullElse(splitSnapshotIds, List.of());
@@ -43,7 +46,18 @@ public record SchemaHistory(
   }
 
   /** A change that is in effect from {@code snapshotId} on. */
-  public record Change(long snapshotId, SchemaDefinition definition) {}
+  public record Change(
+      long snapshotId,
+      SchemaDefinition definition,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> fencedTableIds) {
+    public Change {
+      fencedTableIds = Objects.requireNonNullElse(fencedTableIds, List.of());
+    }
+  }
+
+  public long getFirstSnapshotId(int version) {
+    return version == 0 ? 0 : changes.get(version - 1).snapshotId();
+  }
 
   /** Returns the version of the schema at {@code id}. */
   public int findVersion(long id) {
@@ -64,9 +78,7 @@ public record SchemaHistory(
 
   /** Like {@link #getReadySnapshotId}, for a read by the view's name, which may be a later one. */
   public long getFirstNamedSnapshotId(View view) {
-    int version = view.getRenameVersion();
-    return Math.max(
-        getReadySnapshotId(view), version == 0 ? 0 : changes.get(version - 1).snapshotId());
+    return Math.max(getReadySnapshotId(view), getFirstSnapshotId(view.getRenameVersion()));
   }
 
   public OperatorReport getOperatorReport(int bucketId) {
@@ -105,8 +117,24 @@ public record SchemaHistory(
     return false;
   }
 
+  SchemaHistory withPurges(TablePurges newPurges, long entryId) {
+    return new SchemaHistory(
+        entryId,
+        changes,
+        backfills,
+        droppedViewIds,
+        splitSnapshotIds,
+        replacedIdsById,
+        operatorReports,
+        newPurges);
+  }
+
   SchemaHistory addChange(SchemaDefinition definition, long entryId) {
-    Change change = new Change(entryId, definition);
+    return addChange(new Change(entryId, definition, List.of()));
+  }
+
+  SchemaHistory addChange(Change change) {
+    long entryId = change.snapshotId();
     return new SchemaHistory(
         entryId,
         Stream.concat(changes.stream(), Stream.of(change)).toList(),
@@ -114,7 +142,8 @@ public record SchemaHistory(
         droppedViewIds,
         splitSnapshotIds,
         replacedIdsById,
-        operatorReports);
+        operatorReports,
+        purges);
   }
 
   SchemaHistory dropViews(Collection<Integer> viewIds) {
@@ -127,7 +156,8 @@ public record SchemaHistory(
             List.copyOf(allIds),
             splitSnapshotIds,
             replacedIdsById,
-            operatorReports)
+            operatorReports,
+            purges)
         .removeReplacements(viewIds);
   }
 
@@ -135,14 +165,28 @@ public record SchemaHistory(
     Map<Integer, Integer> updated = new TreeMap<>(replacedIdsById);
     updated.putAll(addedIdsById);
     return new SchemaHistory(
-        snapshotId, changes, backfills, droppedViewIds, splitSnapshotIds, updated, operatorReports);
+        snapshotId,
+        changes,
+        backfills,
+        droppedViewIds,
+        splitSnapshotIds,
+        updated,
+        operatorReports,
+        purges);
   }
 
   SchemaHistory removeReplacements(Collection<Integer> viewIds) {
     Map<Integer, Integer> updated = new TreeMap<>(replacedIdsById);
     updated.keySet().removeAll(viewIds);
     return new SchemaHistory(
-        snapshotId, changes, backfills, droppedViewIds, splitSnapshotIds, updated, operatorReports);
+        snapshotId,
+        changes,
+        backfills,
+        droppedViewIds,
+        splitSnapshotIds,
+        updated,
+        operatorReports,
+        purges);
   }
 
   SchemaHistory putBackfill(Backfill backfill, long entryId) {
@@ -155,14 +199,22 @@ public record SchemaHistory(
         droppedViewIds,
         splitSnapshotIds,
         replacedIdsById,
-        operatorReports);
+        operatorReports,
+        purges);
   }
 
   SchemaHistory putOperatorReport(int bucketId, OperatorReport report, long entryId) {
     Map<Integer, OperatorReport> updated = new TreeMap<>(operatorReports);
     updated.put(bucketId, report);
     return new SchemaHistory(
-        entryId, changes, backfills, droppedViewIds, splitSnapshotIds, replacedIdsById, updated);
+        entryId,
+        changes,
+        backfills,
+        droppedViewIds,
+        splitSnapshotIds,
+        replacedIdsById,
+        updated,
+        purges);
   }
 
   /** Sets the last split, which has {@code splitIndex}. */
@@ -171,6 +223,13 @@ public record SchemaHistory(
         Stream.concat(splitSnapshotIds.stream().limit(splitIndex), Stream.of(splitSnapshotId))
             .toList();
     return new SchemaHistory(
-        entryId, changes, backfills, droppedViewIds, updated, replacedIdsById, operatorReports);
+        entryId,
+        changes,
+        backfills,
+        droppedViewIds,
+        updated,
+        replacedIdsById,
+        operatorReports,
+        purges);
   }
 }

@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the log knows of a source's declaration, so that no outcome depends on the schema compiler.
  *
- * @param columnCount of all its tables. When it grows, the source copies the new column.
+ * @param columnsHash of the columns of all its tables. When it changes, the source copies again.
  */
-public record SourceTables(String sourceId, String name, List<Integer> tableIds, int columnCount) {
+public record SourceTables(String sourceId, String name, List<Integer> tableIds, int columnsHash) {
   static List<SourceTables> listSources(Schema schema) {
     return schema.sources().stream()
         .map(
@@ -19,8 +19,11 @@ public record SourceTables(String sourceId, String name, List<Integer> tableIds,
                     source.name(),
                     source.listTableIds(),
                     source.listTableIds().stream()
-                        .mapToInt(tableId -> schema.tables().get(tableId).columns().size())
-                        .sum()))
+                        .flatMap(tableId -> schema.tables().get(tableId).columns().stream())
+                        .map(
+                            column -> column.name() + " " + column.type() + " " + column.nullable())
+                        .toList()
+                        .hashCode()))
         .toList();
   }
 

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
  * All that a {@link LakeState} needs to know of a schema change, so that it reads no DDL.
  *
  * @param replacedIdsById for each created view that is a replacement, the view whose name it will
- *     take. From feature level 4.
+ *     take; its own id if it validates a CHECK. From feature level 4.
  */
 public record ViewChanges(
     Map<Integer, String> createdNamesById,
@@ -36,7 +36,7 @@ public record ViewChanges(
     views.createdNamesById.forEach(
         (id, name) -> {
           if (changed.isReplacement(id)) {
-            replacedIdsById.put(id, changed.findView(name).orElseThrow().id());
+            replacedIdsById.put(id, changed.findView(name).map(View::id).orElse(id));
           }
         });
     return new ViewChanges(views.createdNamesById, views.droppedIds, replacedIdsById);

@@ -39,7 +39,7 @@ final class BucketMerger implements Merger {
   private final BucketEraser eraser;
 
   /** A later erasure replaces the replica before it rewrites events that are not merged yet. */
-  private final ErasedViews erasedViews;
+  private ErasedViews erasedViews;
 
   private final RowCodecCache codecs;
   private int codecSchemaVersion = -1;
@@ -228,7 +228,11 @@ final class BucketMerger implements Merger {
   private ViewProjector prepareProjector(
       SchemaCatalog.Versions versions, long snapshotId, KeyRange keys) throws IOException {
     Schema schema = versions.findSchema(snapshotId);
-    if (projector == null || projector.getSchemaVersion() != schema.version()) {
+    ErasedViews previous = erasedViews;
+    erasedViews = previous.withCurrentPurges();
+    if (projector == null
+        || projector.getSchemaVersion() != schema.version()
+        || !erasedViews.equals(previous)) {
       prepareCodecs(schema);
       projector = new ViewProjector(schema, versions.history(), erasedViews, entries);
     }

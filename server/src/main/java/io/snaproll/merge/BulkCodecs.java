@@ -38,14 +38,14 @@ final class BulkCodecs {
         SnapshotTimeline.readRecordedTime(lake, states.get(), snapshotId),
         commonEntries);
     for (Table table : tables) {
-      if (RowCodec.hasDictionary(table)) {
+      if (!table.isDropped() && RowCodec.hasDictionary(table)) {
         sampleTable(table, new TableScan(lake, states, List.of(table.id())), ranges);
       }
     }
   }
 
   List<Table> listTables() {
-    return tables;
+    return tables.stream().filter(table -> !table.isDropped()).toList();
   }
 
   Overlay getCommonEntries() {

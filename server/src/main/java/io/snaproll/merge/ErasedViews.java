@@ -2,27 +2,43 @@ package io.snaproll.merge;
 
 import io.snaproll.lake.Erasures;
 import io.snaproll.lake.SchemaCatalog;
+import io.snaproll.lake.TablePurges;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 
 /**
- * The dropped views that read an erased column. A replay of their snapshots sees other values than
- * the first merge did, so it cuts other chunks, in which the changes of all views have moved. Each
- * state of the erasures therefore numbers the chunks of these snapshots in a range of its own, and
- * no subscriber can continue one numbering with another.
+ * The dropped views that read an erased column or a purged table. A replay of their snapshots sees
+ * other values than the first merge did, so it cuts other chunks, in which the changes of all views
+ * have moved. Each state of the erasures and purges therefore numbers the chunks of these snapshots
+ * in a range of its own, and no subscriber can continue one numbering with another.
  */
-record ErasedViews(Erasures erasures, SchemaCatalog catalog) {
+record ErasedViews(Erasures erasures, TablePurges purges, SchemaCatalog catalog) {
   private static final int INDEX_RANGE_LENGTH = 1 << 20;
 
   /** Keeps a chunk index within the nine digits of a segment's key. */
   private static final int INDEX_RANGE_COUNT = 900;
 
   static ErasedViews fromCatalog(SchemaCatalog catalog) {
-    return new ErasedViews(catalog.getErasures(), catalog);
+    return new ErasedViews(
+        catalog.getErasures(), catalog.getVersions().history().purges(), catalog);
+  }
+
+  /**
+   * Returns this instance, unless another table was purged. A merger calls it for each snapshot.
+   */
+  ErasedViews withCurrentPurges() {
+    TablePurges current = catalog.getVersions().history().purges();
+    return current.tables().size() == purges.tables().size()
+        ? this
+        : new ErasedViews(erasures, current, catalog);
   }
 
   /** Returns whether {@code view} of {@code schema} may see erased values. */
   boolean contains(Schema schema, View view) {
+    return purges.isReadBy(view) || readsErasedColumn(schema, view);
+  }
+
+  private boolean readsErasedColumn(Schema schema, View view) {
     return precedesErasure(schema)
         && findErasureSchema().findView(view.id()).isEmpty()
         && (erasures.last().isReadBy(view) || erasures.hasColumnOf(view));
@@ -30,17 +46,21 @@ record ErasedViews(Erasures erasures, SchemaCatalog catalog) {
 
   /** While the events are being rewritten, the changes of such a view would depend on timing. */
   boolean mustSkip(Schema schema, View view) {
-    return erasures.rewritesData() && contains(schema, view) && erasures.last().isReadBy(view);
+    return purges.isReadBy(view)
+        || (erasures.rewritesData()
+            && readsErasedColumn(schema, view)
+            && erasures.last().isReadBy(view));
   }
 
   /** Returns the index of the second chunk of {@code snapshotId}. The first always has 0. */
   int getSecondChunkIndex(long snapshotId) {
     Schema schema = catalog.getVersions().findSchema(snapshotId);
-    if (!precedesErasure(schema)
+    if (!(precedesErasure(schema) || purges.hasTableOf(schema))
         || schema.views().stream().noneMatch(view -> contains(schema, view))) {
       return 1;
     }
-    int stateNumber = 2 * erasures.count() + (erasures.rewritesData() ? 0 : 1);
+    int stateNumber =
+        2 * erasures.count() + (erasures.rewritesData() ? 0 : 1) + purges.tables().size();
     return (1 + stateNumber % INDEX_RANGE_COUNT) * INDEX_RANGE_LENGTH;
   }
 

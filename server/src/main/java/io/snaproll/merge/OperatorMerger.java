@@ -31,7 +31,7 @@ final class OperatorMerger implements Merger {
   private final int destinationId;
   private final BucketEntries entries;
   private final BucketBackfills backfills;
-  private final ErasedViews erasedViews;
+  private ErasedViews erasedViews;
   private final Deque<Input> inputs = new ArrayDeque<>();
   private int changeIndex;
   private @Nullable Stage stage;
@@ -159,7 +159,9 @@ final class OperatorMerger implements Merger {
   /** A dropped view that read an erased column gets no state, since old change logs have it. */
   private Stage prepareStage(long snapshotId) {
     Schema schema = lake.catalog().getVersions().findSchema(snapshotId);
-    if (stage == null || schema.version() != schemaVersion) {
+    ErasedViews previous = erasedViews;
+    erasedViews = isWithinSnapshot ? previous : previous.withCurrentPurges();
+    if (stage == null || schema.version() != schemaVersion || !erasedViews.equals(previous)) {
       schemaVersion = schema.version();
       long cacheBytes = BufferLimits.of(environment, lake).cacheBytes();
       stage =

@@ -1,10 +1,13 @@
 package io.snaproll.merge;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.common.UuidText;
 import io.snaproll.lake.Erasure;
 import io.snaproll.merge.index.Overlay;
+import io.snaproll.schema.ColumnDefault;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
@@ -18,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * The index values of one table in one bucket. A tombstone is the version alone. A row is the
  * version, then the other non-key columns in groups of eight: a byte of flags, then the values of
  * the flagged columns. A column without a flag is NULL, or, if it is NOT NULL, has the code 0. So a
- * nullable column can be appended to a table. One thread at a time uses a codec.
+ * nullable column can be appended to a table. A column that has lost its NOT NULL keeps that rule,
+ * and has a flagged code 0 for NULL. Likewise, a column that was added with a DEFAULT has no flag
+ * for that value, and has that value with a flag for NULL. One thread at a time uses a codec.
  *
  * <p>A value is an LEB128 code. That of a number is its zigzag encoding. That of a timestamp is the
  * same for its count of the largest unit that divides it, above two bits for that unit. That of a
@@ -35,8 +40,14 @@ final class RowCodec {
   private record Field(
       int columnIndex,
       boolean nullable,
+      boolean omitsZero,
+      @Nullable ColumnDefault missingValue,
       boolean isTimestamp,
-      @Nullable TextDictionary dictionary) {}
+      @Nullable TextDictionary dictionary) {
+    Field withDictionary(@Nullable TextDictionary other) {
+      return new Field(columnIndex, nullable, omitsZero, missingValue, isTimestamp, other);
+    }
+  }
 
   private final Table table;
   private final Field[] fields;
@@ -67,10 +78,15 @@ final class RowCodec {
                     new Field(
                         i,
                         table.columns().get(i).nullable(),
+                        !table.getDetails(i).origin().wasNullable()
+                            && table.findMissingValue(i) == null,
+                        table.findMissingValue(i),
                         table.columns().get(i).type().equals(ColumnType.TIMESTAMPTZ),
                         varchars[i] ? new TextDictionary(table.id(), i) : null))
             .toArray(Field[]::new);
-    System.arraycopy(earlierFields, 0, fields, 0, earlierFields.length);
+    for (int i = 0; i < earlierFields.length; i++) {
+      fields[i] = fields[i].withDictionary(earlierFields[i].dictionary());
+    }
     for (Field field : Arrays.copyOfRange(fields, earlierFields.length, fields.length)) {
       if (field.dictionary() != null) {
         field.dictionary().load(source);
@@ -221,7 +237,9 @@ final class RowCodec {
       long code = isFlagged ? reader.readUnsigned() : 0;
       if (readColumns != null && !readColumns[field.columnIndex()]) {
         reader.skip(field.dictionary() == null ? 0 : countTextBytes(code));
-      } else if (isFlagged || !field.nullable()) {
+      } else if (field.missingValue() != null) {
+        readDefaultedValue(field, field.missingValue(), isFlagged, code, reader);
+      } else if (field.omitsZero() ? !isFlagged || code != 0 : isFlagged) {
         readValue(field, code, reader);
       } else {
         decoded.setNull(field.columnIndex(), 0);
@@ -232,6 +250,18 @@ final class RowCodec {
       decoded = createRow(table);
     }
     return row;
+  }
+
+  private void readDefaultedValue(
+      Field field, ColumnDefault missingValue, boolean isFlagged, long code, ByteReader reader) {
+    if (!isFlagged) {
+      missingValue.writeValue(decoded, field.columnIndex(), 0);
+      return;
+    }
+    readValue(field, code, reader);
+    if (missingValue.equalsValue(decoded, field.columnIndex(), 0)) {
+      decoded.setNull(field.columnIndex(), 0);
+    }
   }
 
   /** Returns the number of bytes that follow the code of a text. */
@@ -256,13 +286,27 @@ final class RowCodec {
 
   /** Returns whether the column needs its flag. */
   private boolean writeValue(Field field, RowBatch rows, int rowIndex, Overlay overlay) {
-    if (field.nullable() && rows.isNull(field.columnIndex(), rowIndex)) {
+    ColumnDefault missingValue = field.missingValue();
+    if (missingValue != null && missingValue.equalsValue(rows, field.columnIndex(), rowIndex)) {
       return false;
+    }
+    if (missingValue != null && rows.isNull(field.columnIndex(), rowIndex)) {
+      if (field.dictionary() != null) {
+        writeText(missingValue.getText().getBytes(UTF_8));
+      } else {
+        writer.writeUnsigned(encodeNumber(field, missingValue.getNumber()));
+      }
+      return true;
+    }
+    if (field.nullable() && rows.isNull(field.columnIndex(), rowIndex)) {
+      if (field.omitsZero()) {
+        writer.writeUnsigned(0);
+      }
+      return field.omitsZero();
     }
     long code;
     if (field.dictionary() == null) {
-      long number = rows.getLong(field.columnIndex(), rowIndex);
-      code = field.isTimestamp() ? encodeTimestamp(number) : encodeZigzag(number);
+      code = encodeNumber(field, rows.getLong(field.columnIndex(), rowIndex));
     } else {
       byte[] text = rows.getBytes(field.columnIndex(), rowIndex);
       code = field.dictionary().encode(text, overlay);
@@ -271,11 +315,15 @@ final class RowCodec {
         return true;
       }
     }
-    if (code == 0 && !field.nullable()) {
+    if (code == 0 && field.omitsZero()) {
       return false;
     }
     writer.writeUnsigned(code);
     return true;
+  }
+
+  private static long encodeNumber(Field field, long number) {
+    return field.isTimestamp() ? encodeTimestamp(number) : encodeZigzag(number);
   }
 
   private void writeText(byte[] text) {

@@ -9,7 +9,7 @@ import io.snaproll.schema.Table;
  * The state of a key without its values, which is enough to compare two rows of that key.
  *
  * @param digest of the values outside the key; 0 for a delete. NULLs do not enter it, so a row
- *     keeps its digest when a column is added.
+ *     keeps its digest when a column is added; nor do dropped columns.
  */
 public record RowVersion(long version, boolean deleted, long digest) {
   public static RowVersion of(RowBatch rows, int rowIndex) {
@@ -20,7 +20,9 @@ public record RowVersion(long version, boolean deleted, long digest) {
     }
     HashStream64 hash = Hashing.xxh3_64().hashStream();
     for (int i = 0; i < table.columns().size(); i++) {
-      if (!rows.isNull(i, rowIndex) && !table.keyColumnIndexes().contains(i)) {
+      if (!rows.isNull(i, rowIndex)
+          && !table.keyColumnIndexes().contains(i)
+          && !table.isColumnDropped(i)) {
         hash.putInt(i);
         if (table.columns().get(i).type().isVarchar()) {
           byte[] text = rows.getBytes(i, rowIndex);

@@ -11,6 +11,8 @@ public record Column(String name, ColumnType type, boolean nullable) {
   }
 
   static int findIndexInAnyCase(List<Column> columns, String name) {
-    return Iterables.indexOf(columns, column -> Ascii.equalsIgnoreCase(column.name, name));
+    return ColumnDetails.isDroppedName(name)
+        ? -1
+        : Iterables.indexOf(columns, column -> Ascii.equalsIgnoreCase(column.name, name));
   }
 }

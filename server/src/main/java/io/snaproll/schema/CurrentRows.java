@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * The definition of one of the two views that keep a table's current rows. Neither has a stored
@@ -49,7 +48,7 @@ record CurrentRows(Kind kind, Table table, Options options) {
   }
 
   private List<Integer> listColumnIndexes() {
-    return IntStream.range(0, table.columns().size()).boxed().toList();
+    return table.listVisibleColumnIndexes();
   }
 
   private String quoteColumn(int columnIndex) {

@@ -101,6 +101,10 @@ final class CurrentRowsStatements {
     defineViews(table, new Options(timeIndex, sortIndexes));
   }
 
+  void dropViews(Table table) {
+    defineViews(table, null);
+  }
+
   /** Follows a statement that may have changed a table. */
   void updateViews() {
     for (int tableId : views.listTablesWithCurrentRows()) {

@@ -142,6 +142,26 @@ final class DeclaredView {
         && listParents().stream().anyMatch(isOther);
   }
 
+  /** Returns whether the view reads a table, itself or through a parent. */
+  boolean readsTable(int tableId) {
+    return source.inputs().tables().stream().anyMatch(table -> table.id() == tableId)
+        && bindDeclaration().relation().streamTables().anyMatch(table -> table.id() == tableId);
+  }
+
+  /** Returns whether the view reads a column, or names it and so may rely on its declaration. */
+  boolean usesColumn(int tableId, int columnIndex) {
+    if (!readsTable(tableId)) {
+      return false;
+    }
+    try {
+      var _ =
+          source.withInputs(source.inputs().hideColumn(tableId, columnIndex)).bindDeclaration(name);
+    } catch (SchemaException _) {
+      return true;
+    }
+    return compileView().readsColumn(tableId, columnIndex);
+  }
+
   View compileView() {
     View compiled = view.get();
     if (allowsNegativeRowCounts) {

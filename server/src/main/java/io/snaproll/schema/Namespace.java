@@ -26,6 +26,7 @@ record Namespace(List<String> qualifiers, List<Entry> entries) {
     return new Namespace(
         qualifier.isEmpty() ? List.of() : List.of(qualifier),
         IntStream.range(0, names.size())
+            .filter(index -> !ColumnDetails.isDroppedName(names.get(index)))
             .mapToObj(index -> new Entry(qualifier, names.get(index), new Slot(index), false))
             .toList());
   }

@@ -62,6 +62,23 @@ public final class Projection {
     return new Projection(this, newReadColumnIndexes, accumulators);
   }
 
+  /** Returns a projection that drops every row, and overflows on one that fails {@code check}. */
+  Projection withValidation(Check check) {
+    Evaluator validation =
+        (rows, rowIndex, result) -> {
+          check.checkRow(rows, rowIndex, result);
+          return result.set(false);
+        };
+    return new Projection(
+        input,
+        Set.copyOf(check.source().columnIndexes()),
+        validation,
+        columns,
+        columns.stream().map(column -> TypedExpression.ofNull(column.type())).toList(),
+        List.of(accumulatorEvaluators),
+        target);
+  }
+
   /** Returns the table as it was when the view was created, or the columns of a join. */
   public Table input() {
     return input;

@@ -12,6 +12,7 @@ import io.snaproll.schema.syntax.Expression.Name;
 import io.snaproll.schema.syntax.Operator;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -141,12 +142,17 @@ final class RelationBinder {
 
   private static List<String> listColumnNames(Relation relation, Alias alias) {
     List<String> names = relation.fields().stream().map(Field::name).toList();
-    int aliasCount = alias.columnNames().size();
-    if (aliasCount > names.size()) {
+    long visibleCount = names.stream().filter(name -> !ColumnDetails.isDroppedName(name)).count();
+    if (alias.columnNames().size() > visibleCount) {
       throw new SchemaException(
-          "%s has %d columns, but %d names".formatted(alias.name(), names.size(), aliasCount));
+          "%s has %d columns, but %d names"
+              .formatted(alias.name(), visibleCount, alias.columnNames().size()));
     }
-    return Expressions.concat(alias.columnNames(), names.subList(aliasCount, names.size()));
+    Iterator<String> aliases = alias.columnNames().iterator();
+    return names.stream()
+        .map(
+            name -> aliases.hasNext() && !ColumnDetails.isDroppedName(name) ? aliases.next() : name)
+        .toList();
   }
 
   private Rows bindJoin(QuerySyntax.Join join) {

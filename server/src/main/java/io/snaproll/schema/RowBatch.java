@@ -129,6 +129,21 @@ public final class RowBatch {
     return targetIndex;
   }
 
+  /**
+   * Returns the rows without the later columns that have only their {@link Table#findMissingValue},
+   * because they were read from a file of {@code columnCount} columns at most.
+   */
+  public RowBatch omitMissingValues(int columnCount) {
+    IntPredicate isKept =
+        i -> isPresent(i) && (i < columnCount || table.findMissingValue(i) == null);
+    if (Arrays.stream(presentIndexes).allMatch(isKept)) {
+      return this;
+    }
+    RowBatch copy = new RowBatch(table, rowCount, isKept);
+    copy.copyColumns(copy.presentIndexes, this, 0, rowCount, copy.addRows(rowCount));
+    return copy;
+  }
+
   private void copyColumns(int[] indexes, RowBatch source, int start, int end, int targetIndex) {
     int count = end - start;
     for (int i : indexes) {

@@ -3,6 +3,7 @@ package io.snaproll.schema;
 import com.google.common.primitives.Ints;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.stream.Stream;
 
 /**
  * Applies a table's constraints to rows whose values already have the right types. No view
@@ -26,7 +27,11 @@ public final class RowValidator {
 
   public RowValidator(Schema schema, Table table) {
     this.table = table;
-    checks = table.constraints().checks().toArray(Check[]::new);
+    Stream<Check> viewChecks =
+        table.constraints().viewChecks().stream()
+            .filter(held -> schema.findView(held.viewId()).isPresent())
+            .map(Table.ViewCheck::check);
+    checks = Stream.concat(table.constraints().checks().stream(), viewChecks).toArray(Check[]::new);
     paddedColumnIndexes = Ints.toArray(table.constraints().paddedColumnIndexes());
     scans =
         SharedFlow.listDistinct(schema.viewsOf(table), view -> view.listScans(table.id())).stream()
@@ -87,12 +92,9 @@ public final class RowValidator {
         continue;
       }
       try {
-        if (check.isViolated(rows, rowIndex, register)) {
-          throw new IllegalArgumentException(
-              source.sql() + " fails " + source.describeValues(rows, rowIndex));
-        }
+        check.checkRow(rows, rowIndex, register);
       } catch (ArithmeticException e) {
-        throw new IllegalArgumentException(source.sql() + ": " + e.getMessage(), e);
+        throw new IllegalArgumentException(e.getMessage(), e);
       }
     }
   }

@@ -110,8 +110,16 @@ public final class Schema {
     return zoneDatabase;
   }
 
+  /** Returns the tables by id, the dropped ones included. */
   public List<Table> tables() {
     return Lists.transform(declaredTables, table -> table.withSchemaVersion(version));
+  }
+
+  /** Returns the tables that are not dropped. */
+  public List<Table> namedTables() {
+    return Lists.transform(
+        declaredTables.stream().filter(table -> !table.isDropped()).toList(),
+        table -> table.withSchemaVersion(version));
   }
 
   public List<SourceDeclaration> sources() {
@@ -154,7 +162,7 @@ public final class Schema {
 
   public Optional<Table> findTable(String name) {
     return declaredTables.stream()
-        .filter(table -> table.name().equals(name))
+        .filter(table -> !table.isDropped() && table.name().equals(name))
         .findFirst()
         .map(table -> table.withSchemaVersion(version));
   }
@@ -176,6 +184,12 @@ public final class Schema {
     return plan == null
         ? PlanFormatter.formatSummedTable(view.tables().getFirst(), notes)
         : CompilerThread.runCompiler(() -> PlanFormatter.formatPlan(plan, declaredTables, notes));
+  }
+
+  /** Like {@link #viewsOf}, but it compiles only the views that may name the table. */
+  public boolean hasViewOfTable(int tableId) {
+    return CompilerThread.runCompiler(
+        () -> viewSet.views().stream().anyMatch(view -> view.readsTable(tableId)));
   }
 
   public List<View> viewsOf(Table table) {

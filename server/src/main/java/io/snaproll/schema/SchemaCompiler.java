@@ -48,7 +48,7 @@ final class SchemaCompiler {
             base == null ? List.of() : base.sources(),
             name -> TableStatements.getTable(tables, name));
     viewStatements = new ViewStatements(script, base, tables, plans, arrangements);
-    tableStatements = new TableStatements(script, tables, viewStatements, arrangements);
+    tableStatements = new TableStatements(script, tables, viewStatements, sources, arrangements);
   }
 
   static SchemaDefinition validateDdl(@Nullable Schema base, String ddl) {
@@ -75,6 +75,7 @@ final class SchemaCompiler {
     ViewSwitch viewSwitch = definition.viewSwitch();
     if (viewSwitch != null) {
       compiler.viewStatements.applySwitch(viewSwitch);
+      compiler.tableStatements.applySwitch(viewSwitch);
       return compiler.createSchema();
     }
     return CompilerThread.runCompiler(() -> compiler.compileScript(definition.ddl()));
@@ -153,7 +154,9 @@ final class SchemaCompiler {
     DdlLimits.checkStatement(statement);
     compileStatement(statement);
     DdlReader.requireDistinct(
-        Stream.concat(tables.stream().map(Table::name), viewStatements.streamNames()));
+        Stream.concat(
+            tables.stream().filter(table -> !table.isDropped()).map(Table::name),
+            viewStatements.streamNames()));
   }
 
   private void compileStatement(StatementText statement) {
@@ -166,8 +169,7 @@ final class SchemaCompiler {
               + " is not supported; use CREATE TABLE"
               + (script.version() == 0
                   ? ""
-                  : ", ALTER TABLE name ADD COLUMN, DROP MATERIALIZED VIEW name, ALTER MATERIALIZED"
-                      + " VIEW, REFRESH MATERIALIZED VIEW")
+                  : ", ALTER TABLE, DROP TABLE, ALTER, REFRESH or DROP MATERIALIZED VIEW")
               + ", CREATE MATERIALIZED VIEW, CREATE SOURCE, DROP SOURCE, GRANT or REVOKE");
     }
   }

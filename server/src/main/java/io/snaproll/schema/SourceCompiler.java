@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles the CREATE SOURCE and DROP SOURCE statements of a script. */
 final class SourceCompiler {
@@ -31,15 +32,28 @@ final class SourceCompiler {
     return List.copyOf(sources);
   }
 
+  /** Returns the source that writes a table, or null. */
+  @Nullable SourceDeclaration findWriter(Table table) {
+    return sources.stream()
+        .filter(source -> source.listTableIds().contains(table.id()))
+        .findAny()
+        .orElse(null);
+  }
+
   /** Returns false, and reads nothing, if the statement is of another kind. */
   boolean tryCompileStatement(DdlReader reader) {
     if (reader.tokens.acceptAll("create", "source")) {
+      if (reader.tokens.acceptAll("if", "not", "exists")
+          && findSource(reader.tokens.peek().text()).isPresent()) {
+        return true;
+      }
       sources.add(compileSource(reader));
     } else if (reader.tokens.acceptAll("drop", "source")) {
+      boolean skipsMissing = reader.tokens.acceptAll("if", "exists");
       String name = reader.readName();
-      sources.remove(
-          findSource(name)
-              .orElseThrow(() -> new SchemaException("source " + name + " does not exist")));
+      if (!sources.removeIf(source -> source.name().equalsIgnoreCase(name)) && !skipsMissing) {
+        throw new SchemaException("source " + name + " does not exist");
+      }
     } else {
       return false;
     }
@@ -97,11 +111,10 @@ final class SourceCompiler {
           "version_column %s of table %s is %s; a source needs a BIGINT, which the node fills"
               .formatted(version.name(), table, version.type()));
     }
-    for (SourceDeclaration source : sources) {
-      if (source.listTableIds().contains(table.id())) {
-        throw new SchemaException(
-            "table %s already follows source %s".formatted(table, source.name()));
-      }
+    SourceDeclaration source = findWriter(table);
+    if (source != null) {
+      throw new SchemaException(
+          "table %s already follows source %s".formatted(table, source.name()));
     }
     for (MappedTable earlier : earlierTables) {
       if (earlier.tableId() == table.id()

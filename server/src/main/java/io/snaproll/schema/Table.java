@@ -1,13 +1,36 @@
 package io.snaproll.schema;
 
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** A table of keyed, versioned rows. Key and version columns are NOT NULL. Immutable. */
+/**
+ * A table of keyed, versioned rows. Key and version columns are NOT NULL. A dropped table keeps its
+ * id, and a dropped column its index. Immutable.
+ */
 public final class Table {
-  /** The CHECKs, and each column's text type. */
-  record Constraints(List<Check> checks, List<TextType> textTypes) {
+  /** A condition that events must pass for as long as a view exists that is being replaced. */
+  record ViewCheck(int viewId, Check check) {}
+
+  /** The versions of the schema that created, last fenced and dropped it, the last or else 0. */
+  private record Lifetime(int createVersion, int fenceVersion, int dropVersion) {}
+
+  /** The CHECKs, and each column's text type and details. */
+  record Constraints(
+      List<Check> checks,
+      List<TextType> textTypes,
+      List<ColumnDetails> details,
+      List<ViewCheck> viewChecks) {
+    static Constraints ofTransientColumns(List<Column> columns, List<TextType> textTypes) {
+      return new Constraints(
+          List.of(),
+          textTypes,
+          Lists.transform(columns, ColumnDetails::ofTransientColumn),
+          List.of());
+    }
+
     /** Returns the CHAR(n) columns, whose trailing spaces are no part of the value. */
     List<Integer> paddedColumnIndexes() {
       return IntStream.range(0, textTypes.size())
@@ -26,23 +49,42 @@ public final class Table {
   private final int versionColumnIndex;
   private final Constraints constraints;
 
+  private final Lifetime lifetime;
+
   Table(
       int id,
       String name,
-      int schemaVersion,
+      int createVersion,
       List<Column> columns,
-      int initialColumnCount,
       List<Integer> keyColumnIndexes,
       int versionColumnIndex,
       Constraints constraints) {
     this.id = id;
     this.name = name;
-    this.schemaVersion = schemaVersion;
     this.columns = List.copyOf(columns);
-    this.initialColumnCount = initialColumnCount;
     this.keyColumnIndexes = List.copyOf(keyColumnIndexes);
     this.versionColumnIndex = versionColumnIndex;
     this.constraints = constraints;
+    schemaVersion = 0;
+    initialColumnCount = columns.size();
+    lifetime = new Lifetime(createVersion, 0, 0);
+  }
+
+  private Table(
+      Table other,
+      int schemaVersion,
+      List<Column> columns,
+      Constraints constraints,
+      Lifetime lifetime) {
+    this.schemaVersion = schemaVersion;
+    this.columns = List.copyOf(columns);
+    this.constraints = constraints;
+    this.lifetime = lifetime;
+    id = other.id;
+    name = other.name;
+    initialColumnCount = other.initialColumnCount;
+    keyColumnIndexes = other.keyColumnIndexes;
+    versionColumnIndex = other.versionColumnIndex;
   }
 
   /** Returns the shape of a {@link RowBatch} of joined rows, which have no key and no version. */
@@ -52,10 +94,9 @@ public final class Table {
         "join",
         0,
         scope.columns(),
-        scope.columns().size(),
         List.of(),
         -1,
-        new Constraints(List.of(), scope.textTypes()));
+        Constraints.ofTransientColumns(scope.columns(), scope.textTypes()));
   }
 
   /** Returns the index in {@link Schema#tables()}. */
@@ -73,20 +114,127 @@ public final class Table {
   }
 
   Table withSchemaVersion(int version) {
-    return new Table(
-        id,
-        name,
-        version,
-        columns,
-        initialColumnCount,
-        keyColumnIndexes,
-        versionColumnIndex,
-        constraints);
+    return new Table(this, version, columns, constraints, lifetime);
   }
 
-  /** Returns the columns. A later schema only appends to them. */
+  Table withColumns(List<Column> newColumns, Constraints newConstraints, int fenceVersion) {
+    var newLifetime = new Lifetime(lifetime.createVersion, fenceVersion, lifetime.dropVersion);
+    return new Table(this, schemaVersion, newColumns, newConstraints, newLifetime);
+  }
+
+  /** Returns the table as {@code version} drops it. */
+  Table markDropped(int version) {
+    var unchecked =
+        new Constraints(List.of(), constraints.textTypes, constraints.details, List.of());
+    var newLifetime = new Lifetime(lifetime.createVersion, version, version);
+    return new Table(this, schemaVersion, columns, unchecked, newLifetime);
+  }
+
+  /** Returns this table with only the columns of an {@code earlier} version, under those names. */
+  Table withNamesOf(Table earlier) {
+    int count = earlier.columns.size();
+    var narrowed =
+        new Constraints(
+            List.of(),
+            constraints.textTypes.subList(0, count),
+            constraints.details.subList(0, count),
+            List.of());
+    return new Table(this, schemaVersion, applyNames(columns, earlier.columns), narrowed, lifetime);
+  }
+
+  /** Returns as many of {@code columns} as {@code earlier} has. A dropped one stays unnamed. */
+  static List<Column> applyNames(List<Column> columns, List<Column> earlier) {
+    return IntStream.range(0, earlier.size())
+        .mapToObj(
+            i -> {
+              Column column = columns.get(i);
+              return ColumnDetails.isDroppedName(column.name())
+                  ? column
+                  : new Column(earlier.get(i).name(), column.type(), column.nullable());
+            })
+        .toList();
+  }
+
+  /** Returns whether a view of an {@code earlier} version of the table can read this one's rows. */
+  public boolean keepsColumnTypesOf(Table earlier) {
+    return equals(earlier)
+        || (!isDropped()
+            && IntStream.range(0, earlier.columns.size())
+                .allMatch(
+                    i ->
+                        columns.get(i).type().equals(earlier.columns.get(i).type())
+                            && columns.get(i).nullable() == earlier.columns.get(i).nullable()
+                            && constraints
+                                .textTypes
+                                .get(i)
+                                .equals(earlier.constraints.textTypes.get(i))));
+  }
+
+  boolean hasViewCheck(int viewId) {
+    return constraints.viewChecks.stream().anyMatch(held -> held.viewId == viewId);
+  }
+
+  public int getCreateVersion() {
+    return lifetime.createVersion;
+  }
+
+  /** Returns the last version after which an event that an earlier one parsed must not commit. */
+  public int getFenceVersion() {
+    return lifetime.fenceVersion;
+  }
+
+  /** Returns the version that dropped the table, or 0. */
+  public int getDropVersion() {
+    return lifetime.dropVersion;
+  }
+
+  public boolean isDropped() {
+    return lifetime.dropVersion > 0;
+  }
+
+  /**
+   * Returns the columns, the dropped ones included, which are nullable and have a name that no
+   * statement can spell. A later schema keeps every index.
+   */
   public List<Column> columns() {
     return columns;
+  }
+
+  /** Returns the indexes of the columns that are not dropped. */
+  public List<Integer> listVisibleColumnIndexes() {
+    return IntStream.range(0, columns.size()).filter(i -> !isColumnDropped(i)).boxed().toList();
+  }
+
+  public List<Column> listVisibleColumns() {
+    return listVisibleColumnIndexes().stream().map(columns::get).toList();
+  }
+
+  /** Returns the column that has a name, and the dropped ones that had it last. */
+  public List<Integer> listIndexesEverNamed(String columnName) {
+    return IntStream.range(0, columns.size())
+        .filter(
+            i ->
+                columnName.equals(
+                    Objects.requireNonNullElse(getDetails(i).droppedName(), columns.get(i).name())))
+        .boxed()
+        .toList();
+  }
+
+  public boolean isColumnDropped(int columnIndex) {
+    return getDetails(columnIndex).isDropped();
+  }
+
+  public ColumnDetails getDetails(int columnIndex) {
+    return constraints.details.get(columnIndex);
+  }
+
+  /** Returns a column's value in the rows that precede it, or null if that is NULL. */
+  public @Nullable ColumnDefault findMissingValue(int columnIndex) {
+    return getDetails(columnIndex).origin().missingValue();
+  }
+
+  public List<CheckConstraint> listCheckConstraints() {
+    return constraints.checks.stream().map(Check::constraint).filter(Objects::nonNull).toList();
   }
 
   /** Returns the number of columns in CREATE TABLE. */
@@ -120,7 +268,7 @@ public final class Table {
 
   /** Returns the index of the column, or -1. */
   public int findColumnIndex(String columnName) {
-    return Column.findIndex(columns, columnName);
+    return ColumnDetails.isDroppedName(columnName) ? -1 : Column.findIndex(columns, columnName);
   }
 
   @Override

@@ -6,30 +6,49 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a writer needs to know about a table in order to convert values for it. */
 public record TableDescription(String name, List<Field> columns, String versionColumn) {
-  /** {@code scale} is the number of fraction digits of a DECIMAL, and otherwise 0. */
+  /**
+   * One column.
+   *
+   * @param scale the number of fraction digits of a DECIMAL, and otherwise 0
+   * @param defaultValue the text of the value that an event gets if it omits the column
+   */
   public record Field(
-      String name, ColumnType.Kind type, int scale, boolean nullable, boolean primaryKey) {}
+      String name,
+      ColumnType.Kind type,
+      int scale,
+      boolean nullable,
+      boolean primaryKey,
+      @Nullable String defaultValue) {
+    public Field(
+        String name, ColumnType.Kind type, int scale, boolean nullable, boolean primaryKey) {
+      this(name, type, scale, nullable, primaryKey, null);
+    }
+  }
 
   private static final Field DELETED =
       new Field("_deleted", ColumnType.Kind.BOOLEAN, 0, true, false);
 
   public static TableDescription of(Table table) {
-    List<Field> fields = new ArrayList<>();
-    for (Column column : table.columns()) {
-      boolean primaryKey = table.keyColumnIndexes().contains(fields.size());
-      fields.add(
-          new Field(
-              column.name(),
-              column.type().kind(),
-              column.type().scale(),
-              column.nullable(),
-              primaryKey));
-    }
     return new TableDescription(
-        table.name(), fields, fields.get(table.versionColumnIndex()).name());
+        table.name(),
+        table.listVisibleColumnIndexes().stream().map(i -> describeColumn(table, i)).toList(),
+        table.columns().get(table.versionColumnIndex()).name());
+  }
+
+  public static Field describeColumn(Table table, int columnIndex) {
+    Column column = table.columns().get(columnIndex);
+    ColumnDefault defaultValue = table.getDetails(columnIndex).defaultValue();
+    return new Field(
+        column.name(),
+        column.type().kind(),
+        column.type().scale(),
+        column.nullable(),
+        table.keyColumnIndexes().contains(columnIndex),
+        defaultValue == null ? null : defaultValue.getText());
   }
 
   /** Returns a schema of only this table, without its constraints, that can parse its rows. */
@@ -51,10 +70,10 @@ public record TableDescription(String name, List<Field> columns, String versionC
             name,
             0,
             tableColumns,
-            columns.size(),
             keyIndexes,
             Column.findIndex(tableColumns, versionColumn),
-            new Table.Constraints(List.of(), Collections.nCopies(columns.size(), TextType.TEXT)));
+            Table.Constraints.ofTransientColumns(
+                tableColumns, Collections.nCopies(columns.size(), TextType.TEXT)));
     return new Schema(
         0,
         List.of(table),

@@ -1,16 +1,19 @@
 package io.snaproll.schema;
 
+import io.snaproll.schema.CheckConstraint.State;
 import io.snaproll.schema.syntax.StatementText;
 import io.snaproll.schema.syntax.TokenReader;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Compiles the statements of a script that create and alter tables. One thread uses it. */
+/** Compiles the statements of a script that create, alter and drop tables. One thread uses it. */
 final class TableStatements {
   private final ScriptContext script;
   private final List<Table> tables;
   private final ViewStatements views;
+  private final SourceCompiler sources;
   private final ArrangementPool arrangements;
   private final CurrentRowsStatements currentRows;
 
@@ -21,17 +24,19 @@ final class TableStatements {
       ScriptContext script,
       List<Table> tables,
       ViewStatements views,
+      SourceCompiler sources,
       ArrangementPool arrangements) {
     this.script = script;
     this.tables = tables;
     this.views = views;
+    this.sources = sources;
     this.arrangements = arrangements;
     currentRows = new CurrentRowsStatements(tables, views);
   }
 
   static @Nullable Table findTable(List<Table> tables, String name) {
     return tables.stream()
-        .filter(table -> table.name().equalsIgnoreCase(name))
+        .filter(table -> !table.isDropped() && table.name().equalsIgnoreCase(name))
         .findFirst()
         .orElse(null);
   }
@@ -39,7 +44,11 @@ final class TableStatements {
   static Table getTable(List<Table> tables, String name) {
     Table table = findTable(tables, name);
     if (table == null) {
-      throw new SchemaException("table " + name + " does not exist; the tables are " + tables);
+      throw new SchemaException(
+          "table "
+              + name
+              + " does not exist; the tables are "
+              + tables.stream().filter(other -> !other.isDropped()).toList());
     }
     return table;
   }
@@ -66,32 +75,100 @@ final class TableStatements {
       }
       return true;
     }
-    if (script.version() > 0 && tokens.peek(3).is("add") && tokens.acceptAll("alter", "table")) {
-      Table table =
-          DdlReader.compileInGrammar(statement, script.ddlVersion(), this::compileAddedColumn);
-      tables.set(table.id(), table);
-      // An earlier view could not read the new column from a shared arrangement's table.
-      arrangements.stopSharing();
+    if (script.version() > 0 && tokens.acceptAll("alter", "table")) {
+      List<Table> original = List.copyOf(tables);
+      var _ =
+          DdlReader.compileInGrammar(
+              statement,
+              script.ddlVersion(),
+              reader -> {
+                Collections.copy(tables, original);
+                alterTable(reader);
+                return true;
+              });
+      return true;
+    }
+    if (script.version() > 0 && tokens.peek(1).is("table") && tokens.accept("drop")) {
+      dropTables(new DdlReader(statement));
       return true;
     }
     return false;
+  }
+
+  /** Records the outcome of each validation that {@code change} ends. */
+  void applySwitch(ViewSwitch change) {
+    for (Table table : List.copyOf(tables)) {
+      for (Check check : table.constraints().checks()) {
+        CheckConstraint constraint = check.constraint();
+        if (constraint != null && change.droppedIds().contains(constraint.validationViewId())) {
+          TableBuilder builder = new TableBuilder(script, tables.get(table.id()));
+          boolean isValid = change.publishedIds().contains(constraint.validationViewId());
+          if (!isValid && constraint.state() == State.ADDING) {
+            builder.dropCheck(check);
+          } else {
+            builder.setCheckState(
+                check, isValid ? State.VALID : State.NOT_VALID, CheckConstraint.NO_VIEW_ID);
+          }
+          tables.set(
+              table.id(),
+              table.withColumns(
+                  table.columns(), builder.createConstraints(), table.getFenceVersion()));
+        }
+      }
+    }
   }
 
   private CreatedTable compileTable(DdlReader reader) {
     reader.tokens.acceptAll("create", "table");
     reader.tokens.acceptAll("if", "not", "exists");
     TableCompiler compiler = new TableCompiler(reader);
-    Table table = compiler.compileTable(tables.size(), script.zones(), script.ddlVersion());
-    return new CreatedTable(table, compiler.getOptions());
+    return new CreatedTable(compiler.compileTable(tables.size(), script), compiler.getOptions());
   }
 
-  private Table compileAddedColumn(DdlReader reader) {
-    reader.tokens.acceptAll("alter", "table");
-    Table table = getTable(tables, reader.readName());
-    reader.tokens.expect("add");
-    reader.tokens.expect("column");
-    Table changed = new TableCompiler(reader).compileAddedColumn(table);
-    reader.tokens.expectEnd();
-    return changed;
+  private void alterTable(DdlReader reader) {
+    TokenReader tokens = reader.tokens;
+    tokens.acceptAll("alter", "table");
+    boolean skipsMissing = tokens.acceptAll("if", "exists");
+    tokens.accept("only");
+    String name = reader.readName();
+    if (skipsMissing && findTable(tables, name) == null) {
+      return;
+    }
+    do {
+      // The views before and after an action read different versions of the table.
+      arrangements.stopSharing();
+      Table table = getTable(tables, name);
+      new TableAlteration(script, tables, views, sources.findWriter(table), reader, table)
+          .compileAction();
+    } while (tokens.accept(","));
+    tokens.expectEnd();
+    arrangements.stopSharing();
+  }
+
+  private void dropTables(DdlReader reader) {
+    TokenReader tokens = reader.tokens;
+    tokens.acceptAll("drop", "table");
+    boolean skipsMissing = tokens.acceptAll("if", "exists");
+    List<String> names = tokens.readList(reader::readName);
+    boolean cascades = reader.readCascade();
+    tokens.expectEnd();
+    for (String name : names) {
+      if (!skipsMissing || findTable(tables, name) != null) {
+        dropTable(getTable(tables, name), cascades);
+      }
+    }
+  }
+
+  private void dropTable(Table table, boolean cascades) {
+    SourceDeclaration source = sources.findWriter(table);
+    if (source != null) {
+      throw new SchemaException(
+          "table %s cannot be dropped, because source %s writes it; drop the source first"
+              .formatted(table, source.name()));
+    }
+    table.listCheckConstraints().forEach(check -> views.dropValidation(check.validationViewId()));
+    currentRows.dropViews(table);
+    views.dropDependants("table " + table, views.listReaders(table), cascades);
+    tables.set(table.id(), table.markDropped(script.version()));
   }
 }

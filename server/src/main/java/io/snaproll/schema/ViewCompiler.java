@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Validates and compiles a view that {@link ViewStatement#findSummedTable only sums one table}. The
@@ -50,13 +51,18 @@ final class ViewCompiler {
     unitDimensionIndex = ViewStatement.resolveOption(options, ViewStatement.UNIT_OPTION, names);
   }
 
-  View createView(int id, String name, Supplier<ViewDeclaration> declaration) {
+  View createView(
+      int id, String name, Supplier<ViewDeclaration> declaration, @Nullable Check validatedCheck) {
+    Projection scan =
+        validatedCheck == null
+            ? aggregation.projection()
+            : aggregation.projection().withValidation(validatedCheck);
     View.Query query =
         new View.Query(
             statement.header().sql(),
             declaration,
             compiler.getZoneUsage(),
-            List.of(aggregation.projection()),
+            List.of(scan),
             List.of(),
             aggregation,
             dimensions.stream().map(Column::name).toList(),

@@ -2,6 +2,7 @@ package io.snaproll.schema;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSortedSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -23,7 +24,9 @@ record ViewInputs(List<Table> namedTables, List<Table> tables, List<DeclaredView
     Set<String> words =
         ImmutableSortedSet.copyOf(String.CASE_INSENSITIVE_ORDER, WORD_SPLITTER.split(sql));
     return create(
-        allTables.stream().filter(table -> words.contains(table.name())).toList(),
+        allTables.stream()
+            .filter(table -> !table.isDropped() && words.contains(table.name()))
+            .toList(),
         allViews.stream().filter(view -> words.contains(view.name())).toList(),
         allTables);
   }
@@ -44,7 +47,34 @@ record ViewInputs(List<Table> namedTables, List<Table> tables, List<DeclaredView
 
   /** Returns the inputs of a replacement with the same text, whose names keep their meaning. */
   ViewInputs update(List<Table> allTables, List<DeclaredView> parents) {
-    return create(namedTables, parents, allTables);
+    return create(
+        namedTables.stream().map(table -> allTables.get(table.id()).withNamesOf(table)).toList(),
+        parents,
+        allTables);
+  }
+
+  /** Returns the tables by id, with the column names that the statement knows. */
+  List<Table> applyNames(List<Table> allTables) {
+    List<Table> renamed = new ArrayList<>(allTables);
+    namedTables.forEach(table -> renamed.set(table.id(), table));
+    return renamed;
+  }
+
+  /** Returns these inputs as if a column of a table were dropped. */
+  ViewInputs hideColumn(int tableId, int columnIndex) {
+    List<Table> narrowed = new ArrayList<>(namedTables);
+    narrowed.replaceAll(
+        table -> {
+          if (table.id() != tableId || columnIndex >= table.columns().size()) {
+            return table;
+          }
+          List<Column> columns = new ArrayList<>(table.columns());
+          Column column = columns.get(columnIndex);
+          String name = ColumnDetails.formatDroppedName(columnIndex);
+          columns.set(columnIndex, new Column(name, column.type(), column.nullable()));
+          return table.withColumns(columns, table.constraints(), table.getFenceVersion());
+        });
+    return new ViewInputs(narrowed, tables, views);
   }
 
   /** Returns those of {@link #views} that a statement with these inputs does name. */

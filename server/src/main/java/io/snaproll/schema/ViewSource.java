@@ -10,13 +10,16 @@ import org.jspecify.annotations.Nullable;
  * A CREATE MATERIALIZED VIEW statement with all that fixes its meaning, so that a later rename or
  * release does not change it. The text takes less memory than its tokens. Immutable; the methods
  * need the stack of a {@link CompilerThread}.
+ *
+ * @param validatedCheck replaces the filter of a view that has no group, and fails on a violation
  */
 record ViewSource(
     String sql,
     int ddlVersion,
     ZoneResolver zones,
     ViewInputs inputs,
-    @Nullable CurrentRows currentRows) {
+    @Nullable CurrentRows currentRows,
+    @Nullable Check validatedCheck) {
   /** The words up to the view's name. */
   record Prefix(boolean replaces, boolean skipsExisting, String name) {
     /** Returns null, and reads nothing, if the statement is of another kind. */
@@ -35,7 +38,7 @@ record ViewSource(
   }
 
   ViewSource withInputs(ViewInputs otherInputs) {
-    return new ViewSource(sql, ddlVersion, zones, otherInputs, currentRows);
+    return new ViewSource(sql, ddlVersion, zones, otherInputs, currentRows, validatedCheck);
   }
 
   TermCompiler createTermCompiler() {
@@ -61,7 +64,7 @@ record ViewSource(
       return currentRows.compileView(viewId, parse(ViewStatement::parse), compiler, declaration);
     }
     return plan == null
-        ? parse(this::compileSums).createView(viewId, name, declaration)
+        ? parse(this::compileSums).createView(viewId, name, declaration, validatedCheck)
         : new PlanBinder(inputs.tables(), zones, ddlVersion)
             .bindView(viewId, name, plan, parse(ViewStatement.Header::parse).sql(), declaration);
   }

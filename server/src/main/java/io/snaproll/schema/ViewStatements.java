@@ -120,7 +120,10 @@ final class ViewStatements {
     retiredViews.removeIf(view -> change.droppedIds().contains(view.id()));
     for (DeclaredView view : List.copyOf(views)) {
       if (change.retiredIds().contains(view.id())) {
-        retiredViews.add(view);
+        // A view that needs a former type or NOT NULL would keep the new values out.
+        if (tables.stream().noneMatch(table -> table.hasViewCheck(view.id()))) {
+          retiredViews.add(view);
+        }
         removeView(view);
       } else if (change.droppedIds().contains(view.id())) {
         removeView(view);
@@ -142,7 +145,9 @@ final class ViewStatements {
     }
     plannedOutputs.forEach((viewId, output) -> plans.put(viewId, arrangements.createPlan(output)));
     // No statement has checked that a retired view can read a changed table.
-    boolean keepsRetiredViews = tables.subList(0, baseTables.size()).equals(baseTables);
+    boolean keepsRetiredViews =
+        baseTables.stream()
+            .allMatch(base -> base.isDropped() || tables.get(base.id()).keepsColumnTypesOf(base));
     return new ViewSet(
         List.copyOf(views),
         Set.copyOf(replacementIds),
@@ -206,7 +211,12 @@ final class ViewStatements {
             .filter(view -> replacementIds.isEmpty() || view.equals(findNewest(view.lineageId())))
             .toList();
     return new ViewSource(
-        sql, script.ddlVersion(), script.zones(), ViewInputs.find(sql, tables, newestViews), null);
+        sql,
+        script.ddlVersion(),
+        script.zones(),
+        ViewInputs.find(sql, tables, newestViews),
+        null,
+        null);
   }
 
   /** The replacements of separate changes switch or fail separately. */
@@ -321,7 +331,11 @@ final class ViewStatements {
     if (source.needsPlan()) {
       TermCompiler terms = source.createTermCompiler();
       ViewPlan.Output output =
-          ViewPlanner.planView(source.bindDeclaration(name), tables, arrangements, terms);
+          ViewPlanner.planView(
+              source.bindDeclaration(name),
+              source.inputs().applyNames(tables),
+              arrangements,
+              terms);
       ViewPlan plan = arrangements.createPlan(output);
       PlanValidator.validatePlan(plan, terms);
       plannedOutputs.put(ids.viewId(), output);
@@ -414,7 +428,8 @@ final class ViewStatements {
         new DeclaredView.Ids(viewId, previous == null ? viewId : previous.lineageId(), viewId);
     ViewInputs inputs = ViewInputs.find(rows.table().name(), tables, List.of());
     var source =
-        new ViewSource(rows.formatStatement(), script.ddlVersion(), script.zones(), inputs, rows);
+        new ViewSource(
+            rows.formatStatement(), script.ddlVersion(), script.zones(), inputs, rows, null);
     return declareView(ids, rows.formatName(), source);
   }
 
@@ -434,22 +449,87 @@ final class ViewStatements {
   }
 
   /** Drops the views with their replacements, and with {@code cascades} their dependants too. */
-  void dropViews(List<DeclaredView> dropped, boolean cascades) {
+  private void dropViews(List<DeclaredView> dropped, boolean cascades) {
     dropped.forEach(view -> findViews(view.lineageId()).forEach(this::removeView));
     // Before feature level 4, the log dropped a failed view with this statement.
     if (!script.isNew() && !cascades) {
       return;
     }
     for (DeclaredView view : dropped) {
-      List<DeclaredView> dependants =
-          views.stream().filter(other -> other.readsView(view)).toList();
-      if (!cascades && !dependants.isEmpty()) {
-        throw new SchemaException(
-            "view %s cannot be dropped, because the views %s read it; drop them first, or add CASCADE"
-                .formatted(view, dependants.stream().map(DeclaredView::name).distinct().toList()));
-      }
-      dropViews(dependants, true);
+      dropDependants(
+          "view " + view, views.stream().filter(other -> other.readsView(view)).toList(), cascades);
     }
+  }
+
+  /** Returns the views and replacements that read a table. */
+  List<DeclaredView> listReaders(Table table) {
+    return streamDeclaredViews().filter(view -> view.readsTable(table.id())).toList();
+  }
+
+  /** Returns those of {@link #listReaders} that a change of a column concerns. */
+  List<DeclaredView> listUsers(Table table, int columnIndex) {
+    return streamDeclaredViews().filter(view -> view.usesColumn(table.id(), columnIndex)).toList();
+  }
+
+  /** Returns the views and replacements of a table's current rows that have a column. */
+  List<DeclaredView> listRowViewsWithColumn(Table table, int columnIndex) {
+    return views.stream()
+        .filter(
+            view -> {
+              CurrentRows rows = view.findCurrentRows();
+              return rows != null
+                  && rows.table().id() == table.id()
+                  && columnIndex < rows.table().columns().size();
+            })
+        .toList();
+  }
+
+  private Stream<DeclaredView> streamDeclaredViews() {
+    return views.stream()
+        .filter(view -> view.source().validatedCheck() == null && view.findCurrentRows() == null);
+  }
+
+  /** Refuses to drop {@code subject} while it has {@code dependants}, unless it cascades. */
+  void dropDependants(String subject, List<DeclaredView> dependants, boolean cascades) {
+    if (!cascades && !dependants.isEmpty()) {
+      throw new SchemaException(
+          "%s cannot be dropped, because the views %s read it; drop or replace them first, or add CASCADE"
+              .formatted(subject, dependants.stream().map(DeclaredView::name).distinct().toList()));
+    }
+    dropViews(dependants, true);
+  }
+
+  /** Compiles each view's text again, for the present types of its tables. */
+  void replaceViews(List<DeclaredView> outdatedViews) {
+    for (DeclaredView view : outdatedViews) {
+      if (view.equals(findNewest(view.lineageId()))) {
+        replaceDependant(view);
+      }
+    }
+  }
+
+  /**
+   * Adds a view whose backfill applies {@code check} to the current rows, and returns its id. It is
+   * a replacement of itself, so its switch drops it.
+   */
+  int addValidation(Table table, String constraintName, Check check) {
+    String sql =
+        "CREATE MATERIALIZED VIEW v AS SELECT true AS k, COUNT(*) AS n FROM \"%s\" WHERE false GROUP BY 1"
+            .formatted(table.name());
+    ViewInputs inputs = ViewInputs.find(table.name(), tables, List.of());
+    int viewId = nextViewId++;
+    views.add(
+        declareView(
+            new DeclaredView.Ids(viewId, viewId, viewId),
+            CheckConstraint.formatViewName(table.name(), constraintName),
+            new ViewSource(sql, script.ddlVersion(), script.zones(), inputs, null, check)));
+    replacementIds.add(viewId);
+    return viewId;
+  }
+
+  /** Does nothing for {@link CheckConstraint#NO_VIEW_ID}. */
+  void dropValidation(int viewId) {
+    findViews(viewId).forEach(this::removeView);
   }
 
   private void removeView(DeclaredView view) {

@@ -18,15 +18,15 @@ record EventTarget(String tableName, List<Column> columns) {
   /** Names match in any case. Without a list of columns, the target has all of the table's. */
   static EventTarget resolve(Statement.TableName name, Schema schema) {
     Table table =
-        schema.tables().stream()
+        schema.namedTables().stream()
             .filter(candidate -> Ascii.equalsIgnoreCase(candidate.name(), name.table()))
             .findFirst()
             .orElseThrow(
                 () ->
                     SqlState.UNDEFINED_TABLE.createError(
                         "table %s does not exist; the tables are %s"
-                            .formatted(ValueText.quote(name.table()), schema.tables())));
-    List<Column> fields = new ArrayList<>(table.columns());
+                            .formatted(ValueText.quote(name.table()), schema.namedTables())));
+    List<Column> fields = new ArrayList<>(table.listVisibleColumns());
     fields.add(DELETED);
     List<Column> columns = new ArrayList<>();
     for (String columnName : name.columns()) {
@@ -44,7 +44,7 @@ record EventTarget(String tableName, List<Column> columns) {
       }
       columns.add(column);
     }
-    return new EventTarget(table.name(), columns.isEmpty() ? table.columns() : columns);
+    return new EventTarget(table.name(), columns.isEmpty() ? table.listVisibleColumns() : columns);
   }
 
   /** As in PostgreSQL, an INSERT without a list of columns may omit the last ones. */

@@ -14,6 +14,7 @@ import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.FairExecutor;
 import io.snaproll.runtime.RequestContext;
+import io.snaproll.schema.CheckConstraint;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.sql.error.SqlState;
 import io.snaproll.sql.value.SessionZone;
@@ -100,8 +101,13 @@ final class WriteService {
         if (backfill.schemaVersion() == schemaVersion && backfill.failure() != null) {
           result.completeExceptionally(
               SqlState.VIEW_FAILED.createError(
-                  "the schema has changed, but view %s has failed: %s"
-                      .formatted(backfill.viewName(), backfill.failure())));
+                  "the schema has changed, but %s %s has failed: %s"
+                      .formatted(
+                          CheckConstraint.isValidationName(backfill.viewName())
+                              ? "constraint"
+                              : "view",
+                          backfill.viewName(),
+                          backfill.failure())));
         } else if (backfill.schemaVersion() == schemaVersion && backfill.isReady()) {
           snapshotId = Math.max(snapshotId, backfill.readySnapshotId());
         }

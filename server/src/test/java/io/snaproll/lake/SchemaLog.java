@@ -33,6 +33,10 @@ final class SchemaLog {
     return getSchema().findView(name).orElseThrow();
   }
 
+  LakeState getState() {
+    return state;
+  }
+
   long getSnapshotId() {
     return state.getLatest().id();
   }

@@ -73,10 +73,12 @@ class ViewReplacementTest {
   }
 
   @Test
-  void dropsAReplacedViewAtAChangeOfItsTable() {
+  void dropsAReplacedViewAtAChangeOfAColumnsType() {
     log.changeSchema("REFRESH MATERIALIZED VIEW other");
     log.finishBackfills();
     log.changeSchema("ALTER TABLE t ADD COLUMN note INT");
+    assertThat(log.getSchema().isRetired(2)).isTrue();
+    log.changeSchema("ALTER TABLE t ALTER note TYPE BIGINT");
 
     assertThat(listIds(log.getSchema().views())).containsExactly(0, 1, 3);
   }
@@ -90,7 +92,7 @@ class ViewReplacementTest {
     assertThat(listIds(log.getSchema().views())).containsExactly(0, 1, 2);
     assertThat(log.catalog.getVersions().history().backfills().values())
         .extracting(Backfill::failure)
-        .containsExactly("the replacement of view child in the same change failed", "overflow");
+        .containsExactly("the backfill of child in the same change failed", "overflow");
   }
 
   @Test

@@ -10,6 +10,8 @@ import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.MemoryKeyIndexFactory;
 import io.snaproll.merge.index.Overlay;
 import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.RowText;
+import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.schema.Table;
 import java.io.IOException;
@@ -94,6 +96,52 @@ final class IndexEncodingTest {
   }
 
   @Test
+  void tellsNullFromTheOmittedValueOfAnAlteredColumn() throws IOException {
+    Schema base = compileSchema("n INT NOT NULL, s TEXT NOT NULL,");
+    Table table =
+        SchemaDefinition.capture(
+                base,
+                "ALTER TABLE pairs ALTER n DROP NOT NULL, ALTER s DROP NOT NULL,"
+                    + " ADD m INT DEFAULT 5, ADD t TEXT DEFAULT 'x'")
+            .compileChange(base)
+            .tables()
+            .getFirst();
+    RowCodec oldCodec = new RowCodec(base.tables().getFirst(), index::get);
+    byte[] oldValue = encodeValues(oldCodec, base.tables().getFirst(), Arrays.asList("0", "first"));
+    RowCodec codec = oldCodec.extend(table, index::get);
+
+    assertThat(decodeValues(codec, oldValue)).containsExactly("0", "first", "5", "x");
+    for (List<String> values :
+        List.of(
+            Arrays.<String>asList(null, null, null, null),
+            List.of("0", "first", "5", "x"),
+            List.of("5", "", "0", "first"))) {
+      assertThat(decodeValues(codec, encodeValues(codec, table, values))).isEqualTo(values);
+    }
+  }
+
+  /** {@code values} are those of the columns after the key and the version. */
+  private byte[] encodeValues(RowCodec codec, Table table, List<String> values) {
+    RowBatch rows = new RowBatch(table);
+    rows.appendRow(createKeyRow("a", "b"), 0);
+    for (int i = 0; i < values.size(); i++) {
+      if (values.get(i) != null && table.columns().get(3 + i).type().isVarchar()) {
+        rows.setBytes(3 + i, 0, values.get(i).getBytes(UTF_8));
+      } else if (values.get(i) != null) {
+        rows.setLong(3 + i, 0, Long.parseLong(values.get(i)));
+      }
+    }
+    return codec.encode(rows, 0, overlay).toByteArray();
+  }
+
+  private static List<String> decodeValues(RowCodec codec, byte[] value) {
+    RowBatch row = codec.decode(value, createKeyRow("a", "b"), 0);
+    return IntStream.range(3, row.table().columns().size())
+        .mapToObj(i -> RowText.formatValue(row, i, 0))
+        .toList();
+  }
+
+  @Test
   void readsAppendedColumnAsNull() throws IOException {
     RowBatch rows = createKeyRow("a", "b");
     byte[] value = new RowCodec(rows.table(), index::get).encode(rows, 0, overlay).toByteArray();
@@ -165,6 +213,10 @@ final class IndexEncodingTest {
   }
 
   private static Table compileTable(String extraColumns) {
+    return compileSchema(extraColumns).tables().getFirst();
+  }
+
+  private static Schema compileSchema(String extraColumns) {
     String ddl =
         """
         CREATE TABLE pairs (
@@ -172,6 +224,6 @@ final class IndexEncodingTest {
         ) WITH (version_column = 'version');
         """
             .formatted(extraColumns);
-    return SchemaDefinition.capture(ddl).compile().tables().getFirst();
+    return SchemaDefinition.capture(ddl).compile();
   }
 }

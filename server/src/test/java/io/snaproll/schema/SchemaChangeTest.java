@@ -51,17 +51,13 @@ class SchemaChangeTest {
       textBlock =
           """
           ALTER TABLE t ADD COLUMN c BIGINT NOT NULL           | cannot have NOT NULL
-          ALTER TABLE t ADD COLUMN c BIGINT CHECK (c > 0)      | cannot have NOT NULL
-          ALTER TABLE t ADD COLUMN c BIGINT PRIMARY KEY        | cannot have NOT NULL
-          ALTER TABLE t ADD COLUMN c BIGINT DEFAULT 1          | unsupported SQL at 'DEFAULT 1'
+          ALTER TABLE t ADD COLUMN c BIGINT PRIMARY KEY        | PRIMARY KEY of table t cannot be changed
           ALTER TABLE t ADD COLUMN c BIGINT, d BIGINT          | unsupported SQL
-          ALTER TABLE t ADD COLUMN c INT, ADD COLUMN d INT     | use one statement for each column
-          ALTER TABLE t ADD COLUMN c DECIMAL(9,2),add d INT    | use one statement for each column
           ALTER TABLE t ADD COLUMN c DOUBLE                    | DOUBLE
           ALTER TABLE t ADD COLUMN TS BIGINT                   | name TS is used twice
           ALTER TABLE u ADD COLUMN c BIGINT                    | table u does not exist
-          ALTER TABLE t DROP COLUMN ts                         | DROP COLUMN ts' is not supported
-          DROP TABLE t                                         | DROP TABLE t' is not supported
+          ALTER TABLE t DROP COLUMN ts                         | is the version_column
+          DROP TABLE t                                         | the views [daily] read it
           DROP MATERIALIZED VIEW other                         | view other does not exist
           DROP MATERIALIZED VIEW daily PURGE                   | unsupported SQL at 'PURGE'
           CREATE TABLE daily (a INT PRIMARY KEY, b INT NOT NULL) WITH (version_column = 'b') | used twice

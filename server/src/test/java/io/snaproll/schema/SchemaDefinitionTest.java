@@ -201,7 +201,7 @@ class SchemaDefinitionTest {
           x NUMERIC | needs a precision
           x DECIMAL(39,2) | from 1 to 38
           x DECIMAL(38,18) | scale of at most 9
-          x INT DEFAULT 1 | DEFAULT
+          x INT DEFAULT true | must be a constant of type INTEGER
           x INT UNIQUE | UNIQUE
           x INT REFERENCES t (k) | REFERENCES
           x TEXT COLLATE nocase | COLLATE

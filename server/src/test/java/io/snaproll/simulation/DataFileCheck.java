@@ -59,10 +59,17 @@ final class DataFileCheck {
       addPack(pack);
     } else if (command instanceof Command.RewritePack rewrite
         && state.listPacks().contains(rewrite.pack())) {
-      rewrite.replacedKeys().forEach(this::replaceKey);
-      PackIndex.listRecursively(storage, List.of(rewrite.pack()), Long.MAX_VALUE)
-          .forEach(this::addKeys);
+      replacePack(rewrite.replacedKeys(), rewrite.pack());
+    } else if (command instanceof Command.RemovePurgedFiles removal
+        && state.listPacks().contains(removal.pack())) {
+      scheduler.count(Coverage.PURGED_FILES_REMOVED);
+      replacePack(removal.replacedKeys(), removal.pack());
     }
+  }
+
+  private void replacePack(List<String> replacedKeys, Pack pack) throws IOException {
+    replacedKeys.forEach(this::replaceKey);
+    PackIndex.listRecursively(storage, List.of(pack), Long.MAX_VALUE).forEach(this::addKeys);
   }
 
   void checkDeletion(String key) {

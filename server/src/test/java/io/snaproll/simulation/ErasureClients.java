@@ -45,7 +45,7 @@ final class ErasureClients {
   }
 
   void sendRequest() {
-    List<Table> tables = simulation.history.getSchemas().getLatest().tables();
+    List<Table> tables = simulation.history.getSchemas().getLatest().namedTables();
     Table table = scheduler.drawChance(0.8) ? tables.getFirst() : scheduler.drawElement(tables);
     if (!EventModel.hasEmail(table)) {
       simulation.schemas.addEmailColumn(table);
@@ -88,11 +88,19 @@ final class ErasureClients {
       simulation.holds.deleteGrants();
     } else {
       scheduler.check(
-          refusal.code() == ErrorCode.UNAVAILABLE || refusal.code() == ErrorCode.CONFLICT,
+          refusal.code() == ErrorCode.UNAVAILABLE
+              || refusal.code() == ErrorCode.CONFLICT
+              || isTableDropped(refusal),
           "an erasure got %s: %s",
           refusal.code(),
           refusal.detail());
     }
+  }
+
+  private boolean isTableDropped(RequestException refusal) {
+    return refusal.code() == ErrorCode.NOT_FOUND
+        && simulation.history.getSchemas().getLatest().tables().stream()
+            .anyMatch(table -> table.isDropped() && refusal.detail().contains("'" + table + "'"));
   }
 
   private List<List<String>> drawKeys() {

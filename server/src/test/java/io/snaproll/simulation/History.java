@@ -18,6 +18,7 @@ import io.snaproll.lake.Proposal;
 import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.SnapshotKeys;
+import io.snaproll.lake.TablePurges;
 import io.snaproll.lake.datafile.EventReader;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.simulation.EventModel.Event;
@@ -127,12 +128,17 @@ final class History implements Storage.Listener {
           latestId,
           getLatestSnapshotId());
       EventReader reader = new EventReader(lake, () -> loaded);
+      TablePurges purges = getSchemas().history().purges();
       List<RowBatch> allBatches = new ArrayList<>();
       for (long id = 1; id <= latestId; id++) {
-        List<RowBatch> batches = reader.read(id);
+        List<RowBatch> batches = new ArrayList<>(reader.read(id));
+        batches.removeIf(batch -> purges.contains(batch.table().id()));
         allBatches.addAll(batches);
         List<Event> actual = EventModel.toEvents(batches);
-        List<Event> expected = events.subList(listEvents(id - 1).size(), listEvents(id).size());
+        List<Event> expected =
+            events.subList(listEvents(id - 1).size(), listEvents(id).size()).stream()
+                .filter(event -> !purges.contains(event.tableId()))
+                .toList();
         scheduler.check(
             actual.equals(expected), "snapshot %d holds %s, expected %s", id, actual, expected);
       }

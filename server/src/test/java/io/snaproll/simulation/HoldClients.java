@@ -8,6 +8,7 @@ import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Erasures;
 import io.snaproll.lake.Outcome;
+import io.snaproll.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -150,6 +151,13 @@ final class HoldClients {
           } else if (outcome instanceof Outcome.Refused(ErrorCode code, String detail)) {
             if (code == ErrorCode.SNAPSHOT_EXPIRED && snapshotId != null) {
               checkExpired(snapshotId, sendMicros);
+            } else if (detail.contains("a view of a dropped table")) {
+              Schema schema = simulation.history.getSchemas().findSchema(snapshotId);
+              scheduler.check(
+                  simulation.history.getSchemas().history().purges().hasTableOf(schema),
+                  "%s was refused: %s",
+                  name,
+                  detail);
             } else if (!(command instanceof Command.CreatePastTag
                 && simulation.history.getState().getErasures().count() > completedErasureCount
                 && detail.matches("erasure \\d+ is running.*"))) {

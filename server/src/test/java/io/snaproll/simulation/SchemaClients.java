@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * An administrator who creates a table, adds columns, and creates, drops, renames and replaces
- * views whose backfills take several steps. Some views overflow on committed rows, and so must
- * fail.
+ * An administrator who creates and drops a table, adds and alters columns and CHECKs, and creates,
+ * drops, renames and replaces views whose backfills take several steps. Some views overflow on
+ * committed rows, and so must fail.
  */
 final class SchemaClients {
   private static final List<String> CHANGED_VIEW_NAMES = List.of("extra_a", "extra_b");
@@ -115,12 +115,18 @@ final class SchemaClients {
   }
 
   private String drawDdl(Schema base) {
-    Table table = scheduler.drawElement(base.tables());
+    Table table = scheduler.drawElement(base.namedTables());
     if (!EventModel.hasBonus(table) && scheduler.drawChance(0.5)) {
       return "ALTER TABLE " + table + " ADD COLUMN bonus BIGINT";
     }
-    if (base.findTable(ADDED_TABLE_NAME).isEmpty() && scheduler.drawChance(0.15)) {
+    if (base.tables().size() == EventModel.VIEW_NAMES.size() && scheduler.drawChance(0.15)) {
       return EventModel.formatTableDdl(ADDED_TABLE_NAME);
+    }
+    if (scheduler.drawChance(0.2)) {
+      return "ALTER TABLE " + table + " " + drawAlteration(table);
+    }
+    if (base.findTable(ADDED_TABLE_NAME).isPresent() && scheduler.drawChance(0.4)) {
+      return "DROP TABLE " + ADDED_TABLE_NAME + " CASCADE";
     }
     if (scheduler.drawChance(0.2)) {
       return drawInitialViewDdl();
@@ -137,6 +143,18 @@ final class SchemaClients {
         EventModel.hasBonus(table) ? scheduler.drawElement(List.of(1L, 2L, 3L, LARGE_FACTOR)) : 0;
     String ddl = drawViewDdl(name, table, factor, EventModel.hasEmail(table));
     return scheduler.drawChance(0.6) ? formatReplacement(ddl) : drop + ddl;
+  }
+
+  /** No action changes a value of the model. The second CHECK fails on most histories. */
+  private String drawAlteration(Table table) {
+    return scheduler.drawElement(
+        List.of(
+            "ALTER cents DROP NOT NULL",
+            "ALTER day DROP NOT NULL, ALTER seller_id DROP NOT NULL",
+            "ADD CHECK (cents < 1000000)",
+            "ADD CHECK (cents >= 0)",
+            "DROP CONSTRAINT IF EXISTS " + table + "_cents_check",
+            "RENAME version TO revision; ALTER TABLE " + table + " RENAME revision TO version"));
   }
 
   /** Other views may read the first one, and are then replaced with it. */

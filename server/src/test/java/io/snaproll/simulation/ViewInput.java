@@ -119,7 +119,10 @@ enum ViewInput {
     List<Event> others = tables.listRows(otherTableId);
     List<Row> result = new ArrayList<>();
     for (Event row : rows) {
-      addRows(result, tables, row, amounts.applyAsLong(row), others);
+      // WHERE protects the amount of a chain from overflowing.
+      if (!isChain() || row.cents() >= 0) {
+        addRows(result, tables, row, amounts.applyAsLong(row), others);
+      }
     }
     for (Event other : others) {
       if (this == UNION_ALL) {

@@ -6,6 +6,7 @@ import static io.snaproll.simulation.Scheduler.SECOND;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Member.Role;
+import io.snaproll.schema.CheckConstraint;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import io.snaproll.simulation.EventModel.Event;
@@ -94,7 +95,7 @@ final class WriteClients {
     Request request = new Request(FIRST_REQUEST_KEY + requests.size(), idempotencyKey, schema);
     int tableMask = scheduler.drawElement(List.of(1, 1, 1, 1, 1, 2, 3, 5));
     for (int tableId = 0; tableId < schema.tables().size(); tableId++) {
-      if ((tableMask & (1 << tableId)) != 0) {
+      if ((tableMask & (1 << tableId)) != 0 && !schema.tables().get(tableId).isDropped()) {
         addEvents(request, tableId);
       }
     }
@@ -171,6 +172,7 @@ final class WriteClients {
     }
     boolean fitsLargeBonus =
         schema.viewsOf(table).stream()
+            .filter(view -> !CheckConstraint.isValidationName(view.name()))
             .allMatch(view -> ViewModel.of(view).bonusFactor() < SchemaClients.LARGE_BONUS);
     return fitsLargeBonus && scheduler.drawChance(0.03)
         ? SchemaClients.LARGE_BONUS

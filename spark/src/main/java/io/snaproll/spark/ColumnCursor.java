@@ -1,5 +1,7 @@
 package io.snaproll.spark;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReaderImpl;
@@ -29,6 +31,17 @@ final class ColumnCursor {
 
   int getIndex() {
     return index;
+  }
+
+  /** {@code value} is a String, a Long or null. */
+  void setConstant(@Nullable Object value) {
+    isPresent = value != null;
+    if (value instanceof String string) {
+      type = PrimitiveTypeName.BINARY;
+      text = Binary.fromConstantByteArray(string.getBytes(UTF_8));
+    } else if (value instanceof Long constant) {
+      number = constant;
+    }
   }
 
   void openChunk(ColumnDescriptor descriptor, PageReadStore pages) {

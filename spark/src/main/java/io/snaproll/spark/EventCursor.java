@@ -49,7 +49,10 @@ final class EventCursor {
     deleted = new ColumnCursor(source.columnCount());
     origin = new ColumnCursor(source.columnCount() + 1);
     List<ColumnCursor> stored = new ArrayList<>(List.of(requestedColumns));
-    // A column that was added after the file was written stays NULL.
+    // A column that was added after the file was written keeps its first value, or NULL.
+    for (ColumnCursor column : requestedColumns) {
+      column.setConstant(source.missingValues().get(column.getIndex()));
+    }
     stored.removeIf(column -> column.getIndex() >= source.columnCount());
     stored.addAll(List.of(deleted, origin));
     storedColumns = stored.toArray(ColumnCursor[]::new);

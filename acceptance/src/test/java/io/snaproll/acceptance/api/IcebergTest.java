@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * pyiceberg reads the lake. {@code .ci/run} installs it and names its Python in PYICEBERG_PYTHON.
@@ -110,6 +111,52 @@ class IcebergTest {
           .isEqualTo(
               "0|False|7|2027-01-05"
                   + " 10:15:00.000001+00:00|1|nörd|2027-01-31|True|1.005|None|0.3001\n");
+    }
+  }
+
+  @Test
+  void earlierFilesAreReadUnderAnAlteredTable(@TempDir Path directory) throws IOException {
+    String ddl =
+        "CREATE TABLE t (id INT PRIMARY KEY, v INT NOT NULL, price DECIMAL(5,2), a TEXT, b TEXT)"
+            + " WITH (version_column = 'v')";
+    try (Cluster cluster = startCluster(Files.writeString(directory.resolve("t.sql"), ddl))) {
+      ApiClient client = cluster.getClient(0);
+      List<String> changes =
+          List.of(
+              "ALTER TABLE t ALTER id TYPE BIGINT, ALTER price TYPE DECIMAL(12,2), DROP a,"
+                  + " RENAME b TO a, ADD b DATE DEFAULT '2027-01-05'",
+              "ALTER TABLE t ADD c TEXT DEFAULT 'x', ADD d DECIMAL(4,1) DEFAULT 1.5",
+              "ALTER TABLE t ALTER c SET DEFAULT 'y'");
+      List<String> events =
+          List.of(
+              "{'id':1,'v':1,'price':1.25,'a':'dropped','b':'renamed'}",
+              "{'id':5000000000,'v':1,'price':1000000000,'b':null}",
+              "{'id':3,'v':1,'c':'z','d':null}");
+      for (int i = 0; i < changes.size(); i++) {
+        client
+            .postEvents("/v1/tables/t/events", events.get(i).replace('\'', '"'))
+            .requireStatus(200);
+        client.sendWithRetries("PUT", "/v1/tags/tag-" + i, "{}").requireStatus(201);
+        waitUntilPublished(cluster, "t", "tag-" + i);
+        Path file = Files.writeString(directory.resolve("change.sql"), changes.get(i));
+        assertThat(
+                Launcher.runCommand("schema", "--url", client.getUrl(), "--apply", file).exitCode())
+            .isZero();
+      }
+
+      String program =
+          """
+          import sys
+          from pyiceberg.table import StaticTable
+          rows = StaticTable.from_metadata(sys.argv[1]).scan().to_arrow().sort_by("id").to_pylist()
+          for row in rows:
+              print(*list(row.values())[3:], sep="|")
+          """;
+      assertThat(runPython("-c", program, cluster.getLakeDirectory() + "/iceberg/t").lines())
+          .containsExactly(
+              "1|1|1.25|renamed|2027-01-05|x|1.5",
+              "3|1|None|None|2027-01-05|z|None",
+              "5000000000|1|1000000000.00|None|None|x|1.5");
     }
   }
 

@@ -130,7 +130,8 @@ class SchemaChangeTest {
         .isEqualTo(2);
     assertProblem(changeSchema(client, 1, NEW_TABLE_DDL), 409, "base_version=1");
     assertProblem(changeSchema(client, 3, NEW_TABLE_DDL), 409, "base_version=3");
-    assertProblem(changeSchema(client, 2, "DROP TABLE refunds"), 400, "DROP TABLE refunds");
+    assertProblem(
+        changeSchema(client, 2, "DROP TABLE refunds"), 400, "table refunds cannot be dropped");
   }
 
   private void checkNewTable(ApiClient client) throws IOException {

@@ -66,7 +66,7 @@ final class ErasureEndpoints {
     Table table = TableEndpoint.getTable(versions.getLatest(), body.path("table").asString(""));
     List<Integer> columnIndexes =
         readTexts(body.path("columns"), "columns").stream()
-            .map(name -> getErasableIndex(versions, table, name))
+            .flatMap(name -> listErasableIndexes(versions, table, name).stream())
             .distinct()
             .sorted()
             .toList();
@@ -128,11 +128,18 @@ final class ErasureEndpoints {
             state.listPinsBlockingErasure()));
   }
 
-  private int getErasableIndex(SchemaCatalog.Versions versions, Table table, String name) {
-    int index = table.findColumnIndex(name);
-    if (index < 0) {
+  /** The values of a dropped column stay stored, so its last name still selects it. */
+  private List<Integer> listErasableIndexes(
+      SchemaCatalog.Versions versions, Table table, String name) {
+    List<Integer> indexes = table.listIndexesEverNamed(name);
+    if (indexes.isEmpty()) {
       throw RequestException.invalid("table " + table + " has no column " + ValueText.quote(name));
     }
+    indexes.forEach(index -> checkErasable(versions, table, index, name));
+    return indexes;
+  }
+
+  private void checkErasable(SchemaCatalog.Versions versions, Table table, int index, String name) {
     if (table.keyColumnIndexes().contains(index) || table.versionColumnIndex() == index) {
       throw RequestException.invalid(
           "column " + name + " cannot be erased: it is a key or the version");
@@ -159,7 +166,6 @@ final class ErasureEndpoints {
                   "column %s cannot be erased: view %s reads it at a retained, pinned or tagged snapshot%s"
                       .formatted(name, view, describePins(versions, retention, view.id())));
             });
-    return index;
   }
 
   /** Names the pins whose snapshots have {@code viewId}, since no route lists pins. */

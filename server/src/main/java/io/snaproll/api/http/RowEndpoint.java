@@ -149,22 +149,25 @@ final class RowEndpoint {
       int tableId, ReadOptions options, FoundRow row, WorkLimits limits) {
     Schema schema = lake.catalog().getVersions().findSchema(row.snapshotId());
     long stalenessMillis = selector.checkStaleness(options, row.snapshotId());
-    List<Column> columns = schema.tables().get(tableId).columns();
+    Table table = schema.tables().get(tableId);
+    List<Column> columns = table.columns();
     if (row.values().size() > columns.size()) {
       throw RequestException.unavailable(
           "this node lacks the schema of snapshot " + row.snapshotId());
     }
     List<@Nullable Object> values = new ArrayList<>();
     long textLength = 0;
-    for (String text : row.values()) {
+    for (int index :
+        row.values().isEmpty() ? List.<Integer>of() : table.listVisibleColumnIndexes()) {
+      String text = row.values().get(index);
       textLength += text == null ? 0 : text.length();
-      values.add(text == null ? null : toJsonValue(columns.get(values.size()).type(), text));
+      values.add(text == null ? null : toJsonValue(columns.get(index).type(), text));
     }
     RowBody body =
         new RowBody(
             row.snapshotId(),
             stalenessMillis,
-            columns.stream().map(Column::name).toList(),
+            table.listVisibleColumns().stream().map(Column::name).toList(),
             values.isEmpty() ? List.of() : List.of(values));
     return ApiResponse.ofUnboundedJson(body, textLength, limits)
         .withHeader("snapshot-id", Long.toString(row.snapshotId()));

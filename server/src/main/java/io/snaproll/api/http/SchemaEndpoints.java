@@ -1,6 +1,7 @@
 package io.snaproll.api.http;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import io.snaproll.cluster.LogFollower;
 import io.snaproll.cluster.Proposer;
@@ -17,6 +18,7 @@ import io.snaproll.lake.SchemaHistory;
 import io.snaproll.query.coordinate.ViewExplainer;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.WorkLimits;
+import io.snaproll.schema.CheckConstraint;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.DdlLimits;
 import io.snaproll.schema.Measure;
@@ -31,7 +33,6 @@ import io.snaproll.tool.verify.Recompute;
 import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,11 +53,27 @@ final class SchemaEndpoints {
       int version,
       List<TableBody> tables,
       List<ViewBody> views,
+      List<CheckBody> checks,
       List<String> sellerViews,
       List<ChangeBody> changes,
       List<String> warnings) {}
 
   record TableBody(String name, List<ColumnBody> columns) {}
+
+  /**
+   * {@code state} is valid, not_valid, validating or failed. A failed one is listed until another
+   * takes its name.
+   *
+   * @param schemaVersion the version that started its validation, if that is running or has failed
+   */
+  record CheckBody(
+      String table,
+      String name,
+      @Nullable String condition,
+      String state,
+      @Nullable Integer schemaVersion,
+      int backfillPercent,
+      @Nullable String failure) {}
 
   record ColumnBody(String name, String type, boolean nullable) {}
 
@@ -236,8 +253,9 @@ final class SchemaEndpoints {
     return ApiResponse.ofUnboundedJson(
         new SchemaBody(
             schema.version(),
-            Lists.transform(schema.tables(), SchemaEndpoints::describeTable),
+            Lists.transform(schema.namedTables(), SchemaEndpoints::describeTable),
             describeViews(versions),
+            describeChecks(versions),
             schema.sellerViews().stream().map(View::name).toList(),
             changes,
             warnings),
@@ -251,7 +269,58 @@ final class SchemaEndpoints {
   }
 
   private static TableBody describeTable(Table table) {
-    return new TableBody(table.name(), describeColumns(table.columns()));
+    return new TableBody(table.name(), describeColumns(table.listVisibleColumns()));
+  }
+
+  private static List<CheckBody> describeChecks(SchemaCatalog.Versions versions) {
+    Map<String, Backfill> lastBackfillsByName = findLastBackfills(versions);
+    List<CheckBody> checks = new ArrayList<>();
+    for (Table table : versions.getLatest().namedTables()) {
+      for (CheckConstraint check : table.listCheckConstraints()) {
+        Backfill last =
+            lastBackfillsByName.remove(CheckConstraint.formatViewName(table.name(), check.name()));
+        String state =
+            switch (check.state()) {
+              case VALID -> "valid";
+              case NOT_VALID -> "not_valid";
+              case ADDING, VALIDATING -> "validating";
+            };
+        boolean isValid = check.state() == CheckConstraint.State.VALID;
+        checks.add(
+            new CheckBody(
+                table.name(),
+                check.name(),
+                check.condition().getSource().toString(),
+                state,
+                last == null || isValid ? null : last.schemaVersion(),
+                isValid ? 100 : last == null ? 0 : last.computePercent(),
+                last == null || isValid ? null : last.failure()));
+      }
+    }
+    lastBackfillsByName.forEach(
+        (name, last) -> {
+          if (CheckConstraint.isValidationName(name) && last.failure() != null) {
+            List<String> names = Splitter.on('.').limit(2).splitToList(name);
+            checks.add(
+                new CheckBody(
+                    names.getFirst(),
+                    names.getLast(),
+                    null,
+                    "failed",
+                    last.schemaVersion(),
+                    last.computePercent(),
+                    last.failure()));
+          }
+        });
+    return checks;
+  }
+
+  private static Map<String, Backfill> findLastBackfills(SchemaCatalog.Versions versions) {
+    Map<String, Backfill> lastBackfillsByName = new TreeMap<>();
+    new TreeMap<>(versions.history().backfills())
+        .values()
+        .forEach(last -> lastBackfillsByName.put(last.viewName(), last));
+    return lastBackfillsByName;
   }
 
   private static List<ColumnBody> describeColumns(List<Column> columns) {
@@ -275,13 +344,8 @@ final class SchemaEndpoints {
   private static List<ViewBody> describeViews(SchemaCatalog.Versions versions) {
     Schema schema = versions.getLatest();
     Map<Integer, Backfill> backfills = versions.history().backfills();
-    Map<String, Backfill> lastBackfillsByName = new HashMap<>();
-    new TreeMap<>(backfills)
-        .values()
-        .forEach(last -> lastBackfillsByName.put(last.viewName(), last));
-    Set<Integer> restatingIds = versions.history().listRestatingViewIds();
     Map<String, ViewBody> viewsByName = new TreeMap<>();
-    for (Backfill last : lastBackfillsByName.values()) {
+    for (Backfill last : findLastBackfills(versions).values()) {
       if (last.failure() != null) {
         viewsByName.put(last.viewName(), describeView(last.viewName(), last, null, false, null));
       }
@@ -292,6 +356,7 @@ final class SchemaEndpoints {
             view.name(), describeView(view.name(), backfills.get(view.id()), view, false, null));
       }
     }
+    Set<Integer> restatingIds = versions.history().listRestatingViewIds();
     for (View view : schema.namedViews()) {
       Backfill backfill = backfills.get(view.id());
       boolean isReady = backfill == null || backfill.isReady();
@@ -309,6 +374,7 @@ final class SchemaEndpoints {
       }
       viewsByName.put(view.name(), body);
     }
+    viewsByName.keySet().removeIf(CheckConstraint::isValidationName);
     return List.copyOf(viewsByName.values());
   }
 

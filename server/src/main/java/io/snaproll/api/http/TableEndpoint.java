@@ -27,6 +27,6 @@ final class TableEndpoint {
                 new RequestException(
                     ErrorCode.NOT_FOUND,
                     "unknown table %s; the tables are %s"
-                        .formatted(ValueText.quote(tableName), schema.tables())));
+                        .formatted(ValueText.quote(tableName), schema.namedTables())));
   }
 }

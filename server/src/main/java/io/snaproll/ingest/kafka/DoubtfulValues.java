@@ -32,21 +32,24 @@ final class DoubtfulValues {
     // In a change, source.snapshot is itself a NULL with the default "false".
     boolean keepsNulls = hasExampleHeader || source.path("snapshot").isNull();
     boolean isBinlog = BINLOG_CONNECTORS.contains(source.path("connector").stringValue(""));
-    for (int columnIndex = 0; columnIndex < table.columns().size(); columnIndex++) {
+    for (int columnIndex : table.listVisibleColumnIndexes()) {
       Column column = table.columns().get(columnIndex);
       String name = column.name();
       JsonNode value = message.payload().path("after").path(name);
       JsonNode field = message.getField(name);
       if (value.isMissingNode()) {
         // The event parser refuses an absent NOT NULL column, and older records lack an added one.
-        if (column.nullable() && columnIndex < table.initialColumnCount()) {
+        boolean hasDefault = table.getDetails(columnIndex).defaultValue() != null;
+        if ((column.nullable() || hasDefault) && columnIndex < table.initialColumnCount()) {
           stopUnlessAccepted(
               acceptedKinds,
               "absent/" + name,
               "column "
                   + name
                   + " is absent from the record, so its value is unknown; it is generated, dropped"
-                  + " or excluded at the source. A skip stores NULL while it is absent");
+                  + " or excluded at the source. A skip stores "
+                  + (hasDefault ? "its DEFAULT" : "NULL")
+                  + " while it is absent");
         }
         continue;
       }

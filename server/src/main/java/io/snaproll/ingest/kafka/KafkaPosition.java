@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import io.snaproll.common.Json;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.kafka.migration.LegacyDebeziumState;
+import io.snaproll.lake.CursorUpdate;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -25,7 +26,7 @@ import tools.jackson.databind.node.ObjectNode;
 @JsonAutoDetect(fieldVisibility = Visibility.ANY)
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public final class KafkaPosition {
-  private static final String CURSOR_PREFIX = "kafka/";
+
   private static final int FORMAT_VERSION = 4;
 
   record RecordDigest(long offset, long hash) {
@@ -88,7 +89,7 @@ public final class KafkaPosition {
   }
 
   static String formatCursorPrefix(String table) {
-    return CURSOR_PREFIX + table + "/";
+    return CursorUpdate.formatKafkaPrefix(table);
   }
 
   static String parseTopicName(String cursorName) {

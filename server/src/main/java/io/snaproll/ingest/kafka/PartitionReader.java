@@ -341,7 +341,7 @@ final class PartitionReader {
         .orElseThrow(
             () ->
                 new PartitionStoppedException(
-                    "table " + source.table() + " is not one of " + schema.tables()));
+                    "table " + source.table() + " is not one of " + schema.namedTables()));
   }
 
   private List<RowBatch> parseRows(

@@ -9,7 +9,7 @@ import java.io.InputStream;
 import java.io.PushbackInputStream;
 
 /** Builds the rows of a CSV request. The parsing thread owns it. */
-record CsvRowSink(RequestRows rows, RowBuilder builder, TableDescription table, char delimiter)
+record CsvRowSink(RequestRows rows, RowBuilder builder, Table table, char delimiter)
     implements DelimitedReader.Sink {
   static void readRequest(InputStream utf8, RequestRows rows, Table table, boolean checksTotals)
       throws IOException {
@@ -18,8 +18,7 @@ record CsvRowSink(RequestRows rows, RowBuilder builder, TableDescription table, 
       CsvHeader header = CsvHeader.read(text);
       text.unread(header.line());
       CsvRowSink sink =
-          new CsvRowSink(
-              rows, rows.getBuilder(table.name()), TableDescription.of(table), header.delimiter());
+          new CsvRowSink(rows, rows.getBuilder(table.name()), table, header.delimiter());
       CsvRowReader reader = new CsvRowReader(new StrictUtf8Reader(text), header, null, false, sink);
       reader.checksTotals = checksTotals;
       while (reader.readRow()) {
@@ -39,14 +38,16 @@ record CsvRowSink(RequestRows rows, RowBuilder builder, TableDescription table, 
   public CsvColumn describeColumn(int fieldIndex) {
     // The field after the columns is _deleted.
     return fieldIndex < table.columns().size()
-        ? CsvColumn.describeField(table.columns().get(fieldIndex), table.versionColumn())
+        ? CsvColumn.describeField(
+            TableDescription.describeColumn(table, fieldIndex),
+            table.columns().get(table.versionColumnIndex()).name())
         : CsvColumn.SKIPPED;
   }
 
   @Override
   public void beginRow() {
     rows.countRow();
-    builder.beginRow();
+    builder.beginRowOfClaimedFields();
   }
 
   @Override

@@ -43,7 +43,7 @@ final class RequestRows {
                         "_table "
                             + ValueText.quote(tableName)
                             + " is not one of "
-                            + schema.tables()));
+                            + schema.namedTables()));
     return new RowBuilder(schema, table, limits, options);
   }
 

@@ -1,6 +1,7 @@
 package io.snaproll.ingest.parse;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
@@ -19,6 +20,7 @@ import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Builds the rows of one table from field text, whatever the format. The fields are the table's
@@ -44,6 +46,7 @@ final class RowBuilder {
   private final Column[] fields;
   private final Object2IntOpenHashMap<String> fieldIndexes = new Object2IntOpenHashMap<>();
   private final boolean[] claimed;
+  private final int[] defaultedIndexes;
   private final byte[][] fieldNames;
   private final char[] asciiText = new char[MAX_ASCII_VALUE_LENGTH];
   private final byte[][] recentStrings = new byte[RECENT_STRING_COUNT][];
@@ -73,6 +76,10 @@ final class RowBuilder {
     columns.add(new Column("_deleted", ColumnType.BOOLEAN, true));
     fields = columns.toArray(Column[]::new);
     claimed = new boolean[fields.length];
+    defaultedIndexes =
+        IntStream.range(0, table.columns().size())
+            .filter(i -> table.getDetails(i).defaultValue() != null)
+            .toArray();
     normalized = new boolean[fields.length];
     notations = new NumberNotations[fields.length];
     Arrays.setAll(notations, _ -> new NumberNotations());
@@ -80,9 +87,13 @@ final class RowBuilder {
     successors = new int[fields.length + 1];
     for (int i = 0; i < fields.length; i++) {
       fieldNames[i] = fields[i].name().getBytes(UTF_8);
-      successors[i] = i;
-      fieldIndexes.put(fields[i].name(), i);
+      boolean isDropped = i < fields.length - 1 && table.isColumnDropped(i);
+      successors[i] = isDropped ? fields.length - 1 : i;
+      if (!isDropped) {
+        fieldIndexes.put(fields[i].name(), i);
+      }
     }
+    successors[fields.length] = fields.length - 1;
   }
 
   RowBatch batch() {
@@ -94,8 +105,13 @@ final class RowBuilder {
   }
 
   void beginRow() {
-    rowIndex = batch.addRow();
     Arrays.fill(claimed, false);
+    beginRowOfClaimedFields();
+  }
+
+  /** Begins a row that has the fields which a header has claimed. */
+  void beginRowOfClaimedFields() {
+    rowIndex = batch.addRow();
     previousFieldIndex = -1;
     rowTextBytes = 0;
   }
@@ -274,6 +290,7 @@ final class RowBuilder {
       batch.clear();
       return;
     }
+    writeDefaults();
     validator.validate(batch, rowIndex);
     long rowBytes = batch.estimateSizeBytes(rowIndex, rowIndex + 1);
     checkRowSize(rowBytes);
@@ -282,6 +299,16 @@ final class RowBuilder {
       // The next row may double the batch's arrays.
       limits.reserve(2 * (sizeBytes - reservedSizeBytes));
       reservedSizeBytes = sizeBytes;
+    }
+  }
+
+  /** A delete must name its key and its version. */
+  private void writeDefaults() {
+    for (int columnIndex : defaultedIndexes) {
+      if (!claimed[columnIndex] && !batch.isDeleted(rowIndex)) {
+        requireNonNull(batch.table().getDetails(columnIndex).defaultValue())
+            .writeValue(batch, columnIndex, rowIndex);
+      }
     }
   }
 

@@ -37,7 +37,7 @@ public record TableMapping(String schemaName, String tableName, Table table) {
     List<String> names = sourceColumns.stream().map(SourceColumn::name).toList();
     int[] columnIndexes = new int[names.size()];
     Arrays.fill(columnIndexes, IGNORED);
-    for (int i = 0; i < table.columns().size(); i++) {
+    for (int i : table.listVisibleColumnIndexes()) {
       if (i == table.versionColumnIndex()) {
         continue;
       }

@@ -18,6 +18,7 @@ import dev.hardwood.schema.FileSchema;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
+import io.snaproll.schema.ColumnDefault;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
 import java.io.IOException;
@@ -84,12 +85,26 @@ final class EventFileReader {
         }
       }
     }
+    writeMissingValues(batch);
     return rows;
+  }
+
+  private void writeMissingValues(RowBatch batch) {
+    for (int columnIndex = file.columnCount();
+        columnIndex < table.columns().size();
+        columnIndex++) {
+      ColumnDefault value = table.findMissingValue(columnIndex);
+      for (int i = 0; value != null && i < batch.rowCount(); i++) {
+        if (!batch.isDeleted(i)) {
+          value.writeValue(batch, columnIndex, i);
+        }
+      }
+    }
   }
 
   private boolean hasValues(List<RowGroup> groups, int columnIndex) {
     if (columnIndex >= file.columnCount()) {
-      return false;
+      return table.findMissingValue(columnIndex) != null;
     }
     for (RowGroup group : groups) {
       Statistics statistics = group.columns().get(columnIndex).metaData().statistics();

@@ -37,7 +37,8 @@ enum FileLayout {
     ParquetColumns columns = new ParquetColumns(table.name());
     for (int i = 0; i < columnCount; i++) {
       Column column = table.columns().get(i);
-      columns.addColumn(column.name(), column.type(), isRequired(table, i), FieldIds.ofColumn(i));
+      String name = table.getDetails(i).origin().storedName();
+      columns.addColumn(name, column.type(), isRequired(table, i), FieldIds.ofColumn(i));
     }
     columns.addColumn("_deleted", ColumnType.BOOLEAN, true, FieldIds.DELETED);
     if (this == SMALL) {

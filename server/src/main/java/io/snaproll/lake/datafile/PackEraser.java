@@ -11,6 +11,7 @@ import io.snaproll.lake.PackIndex.Segment;
 import io.snaproll.lake.PackIndex.Slice;
 import io.snaproll.runtime.Interrupts;
 import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.Table;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,7 +91,7 @@ public final class PackEraser {
 
   private Slice rewriteSlice(Slice slice) throws IOException {
     EventFileReader reader = openSlice(slice);
-    PackWriter writer = new PackWriter(lake, _ -> slice.file().columnCount());
+    PackWriter writer = new PackWriter(lake, table -> countColumns(table, slice));
     var groups = reader.getRowGroups().iterator();
     EventFileWriter.RowSource source =
         () -> {
@@ -103,6 +104,14 @@ public final class PackEraser {
         };
     return new Slice(
         0, writer.writeFiles(source, baseSnapshotId, randomIds.getAsLong()).getFirst());
+  }
+
+  /** A file that lacked an erased column would keep giving it the value of the earlier rows. */
+  private int countColumns(Table table, Slice slice) {
+    return erasures.last().columnIndexes().stream()
+        .filter(index -> table.findMissingValue(index) != null)
+        .mapToInt(index -> index + 1)
+        .reduce(slice.file().columnCount(), Math::max);
   }
 
   private void appendErased(EventFileReader.Rows rows, PackWriter writer) throws IOException {

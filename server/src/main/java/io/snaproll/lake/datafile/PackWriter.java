@@ -166,8 +166,10 @@ public final class PackWriter {
               table, columnCounts.applyAsInt(table), FileLayout.PACKED, rows.rowCount());
       writersByTableId.put(rows.table().id(), writer);
     }
-    getDigest(rows.table().id()).addRows(rows, _ -> snapshotId);
-    writer.append(rows, snapshotId);
+    RowBatch stored =
+        rows.omitMissingValues(columnCounts.applyAsInt(schema.tables().get(rows.table().id())));
+    getDigest(rows.table().id()).addRows(stored, _ -> snapshotId);
+    writer.append(stored, snapshotId);
   }
 
   /** Durably writes the pack of {@code snapshots}, which are consecutive and all appended. */
@@ -234,7 +236,7 @@ public final class PackWriter {
     try {
       long digest =
           new PackedFileCursor(lake, new Slice(0, file), FileContent.MAX_BUFFERED_BYTES)
-              .computeDigest();
+              .computeDigest(file.columnCount());
       if (digest != getDigest(file.tableId()).getValue()) {
         throw new CorruptDataException(location + " does not decode to the rows that were packed");
       }

@@ -54,7 +54,7 @@ final class PackedFileCursor {
   }
 
   /** Returns the digest of the rows that {@link #read} finds, decoding one row group at a time. */
-  long computeDigest() throws IOException {
+  long computeDigest(int columnCount) throws IOException {
     RowDigest digest = new RowDigest();
     for (int groupIndex = 0; groupIndex < rowGroups.size(); groupIndex++) {
       Interrupts.checkNotInterrupted();
@@ -63,7 +63,7 @@ final class PackedFileCursor {
       long[] snapshotIds = rows.origins();
       if (mayContain(rowGroup, snapshotIds[0])
           && mayContain(rowGroup, snapshotIds[snapshotIds.length - 1])) {
-        digest.addRows(rows.batch(), i -> snapshotIds[i]);
+        digest.addRows(rows.batch().omitMissingValues(columnCount), i -> snapshotIds[i]);
       }
     }
     return digest.getValue();

@@ -13,7 +13,6 @@ import io.snaproll.lake.datafile.EventReader.BatchConsumer;
 import io.snaproll.runtime.Interrupts;
 import io.snaproll.schema.RowBatch;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -54,7 +53,7 @@ public record TableScan(Lake lake, Supplier<LakeState> stateSupplier, List<Integ
   /** No event precedes the creation of the oldest table. */
   private long findFirstSnapshotId() {
     SchemaCatalog.Versions versions = lake.catalog().getVersions();
-    int oldestTableId = Collections.min(tableIds);
+    int oldestTableId = tableIds.stream().min(Integer::compare).orElse(0);
     int version = Iterables.indexOf(versions.schemas(), s -> s.tables().size() > oldestTableId);
     return version == 0 ? 1 : versions.history().changes().get(version - 1).snapshotId();
   }

@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import io.snaproll.lake.Lake;
 import io.snaproll.schema.View;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.iceberg.DataFile;
@@ -39,7 +40,7 @@ final class CurrentMetadata {
       throws IOException {
     String identity = tableKey + "/" + rows.tables().getFirst().id();
     try (var writer =
-        new VersionWriter(lake, versions, version, identity, schema, spec, Map.of())) {
+        new VersionWriter(lake, versions, version, identity, schema, List.of(spec), Map.of())) {
       Set<DayFile> previous = Set.of();
       for (Map.Entry<Long, Set<DayFile>> snapshot : content.filesBySnapshotId().entrySet()) {
         Set<DayFile> files = snapshot.getValue();

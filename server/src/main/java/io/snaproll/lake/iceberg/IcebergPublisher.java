@@ -4,17 +4,19 @@ import io.snaproll.cluster.LogFollower;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.PackIndex;
+import io.snaproll.lake.TablePurges;
 import io.snaproll.runtime.Environment;
 import io.snaproll.schema.Table;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Keeps Iceberg metadata over the packed event files current: four times in each grace period of
- * replaced files, so that a reader has the other three quarters, and soon after the tags change.
- * The metadata is derived, and no node reads it. Calls do not overlap on one node.
+ * replaced files, so that a reader has the other three quarters, and soon after the tags or tables
+ * change. The metadata is derived, and no node reads it. Calls do not overlap on one node.
  */
 public final class IcebergPublisher {
   private static final int VERSIONS_PER_GRACE_PERIOD = 4;
@@ -28,6 +30,7 @@ public final class IcebergPublisher {
   private final Map<Integer, VersionExpiry> expiriesByTableId = new HashMap<>();
   private Publication published = new Publication(0, List.of(), List.of());
   private long publishedRewriteId;
+  private List<Object> publishedTables = List.of();
   private long nextVersionMillis = Long.MIN_VALUE;
 
   public IcebergPublisher(Environment environment, Lake lake, LogFollower log) {
@@ -45,16 +48,31 @@ public final class IcebergPublisher {
     long nowMillis = environment.monotonicMillis();
     long rewriteId = log.getState().getErasures().rewriteSnapshotId();
     Publication publication = Publication.selectPacked(log.getState());
+    TablePurges purges = lake.catalog().getVersions().history().purges();
+    // A dropped table stays readable for its tags, unless a later table has its name.
+    Map<String, Table> tablesByName = new TreeMap<>();
+    lake.schema().tables().forEach(table -> tablesByName.put(table.name(), table));
+    List<Object> tables =
+        List.of(
+            purges.tables(),
+            tablesByName.values().stream()
+                .map(table -> List.of(table.id(), table.columns()))
+                .toList());
     boolean isDue =
-        rewriteId != publishedRewriteId
+        !tables.equals(publishedTables)
+            || rewriteId != publishedRewriteId
             || !publication.tags().equals(published.tags())
             || (!publication.packs().equals(published.packs()) && nowMillis >= nextVersionMillis);
     if (isDue && !publication.packs().isEmpty()) {
       List<Pack> packs =
           PackIndex.listRecursively(lake.store(), publication.packs(), Long.MAX_VALUE);
-      for (Table table : lake.schema().tables()) {
+      for (Table table : tablesByName.values()) {
         try {
           MetadataWriter writer = new MetadataWriter(lake, table);
+          if (purges.contains(table.id())) {
+            writer.deleteTable();
+            continue;
+          }
           int version = writer.writeVersion(publication, packs);
           writer.deleteVersions(
               expiriesByTableId
@@ -66,6 +84,7 @@ public final class IcebergPublisher {
         }
       }
       published = publication;
+      publishedTables = tables;
       publishedRewriteId = rewriteId;
       nextVersionMillis = nowMillis + graceMillis / VERSIONS_PER_GRACE_PERIOD;
     }

@@ -30,7 +30,7 @@ final class IcebergSchema {
     fields.add(NestedField.optional(FieldIds.SNAPSHOT_ID, "_snapshot_id", Types.LongType.get()));
     fields.add(NestedField.optional(FieldIds.ORDINAL, "_ordinal", Types.LongType.get()));
     fields.add(DELETE_FIELD);
-    for (int i = 0; i < table.columns().size(); i++) {
+    for (int i : table.listVisibleColumnIndexes()) {
       Column column = table.columns().get(i);
       fields.add(
           NestedField.optional(FieldIds.ofColumn(i), column.name(), convertType(column.type())));
@@ -56,14 +56,15 @@ final class IcebergSchema {
   }
 
   /** Files of releases 1 to 3 have no field ids, so a reader finds their columns by these names. */
-  static NameMapping mapNames(Schema schema) {
-    return NameMapping.of(
-        schema.columns().stream()
-            .map(
-                field ->
-                    MappedField.of(
-                        field.fieldId(), field.equals(DELETE_FIELD) ? "_deleted" : field.name()))
-            .toList());
+  static NameMapping mapNames(Table table) {
+    List<MappedField> fields = new ArrayList<>();
+    fields.add(MappedField.of(FieldIds.SNAPSHOT_ID, "_snapshot_id"));
+    fields.add(MappedField.of(FieldIds.ORDINAL, "_ordinal"));
+    fields.add(MappedField.of(FieldIds.DELETED, "_deleted"));
+    for (int i = 0; i < table.columns().size(); i++) {
+      fields.add(MappedField.of(FieldIds.ofColumn(i), table.getDetails(i).origin().storedName()));
+    }
+    return NameMapping.of(fields);
   }
 
   private static Type convertType(ColumnType type) {

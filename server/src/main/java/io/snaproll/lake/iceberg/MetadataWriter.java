@@ -16,10 +16,8 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Metrics;
-import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.mapping.NameMappingParser;
@@ -36,10 +34,14 @@ final class MetadataWriter {
   private final ObjectStore store;
   private final Table table;
   private final TableVersions versions;
+  private final Schema schema;
+  private final MissingValuePartitions partitions;
 
   MetadataWriter(Lake lake, Table table) {
     this.lake = lake;
     this.table = table;
+    schema = IcebergSchema.convertTable(table);
+    partitions = new MissingValuePartitions(table, schema);
     store = lake.store();
     versions = new TableVersions(store, "iceberg/" + table.name());
   }
@@ -77,26 +79,35 @@ final class MetadataWriter {
     }
   }
 
+  void deleteTable() throws IOException {
+    versions.deleteTable();
+  }
+
   void deleteVersions(int lastExpiredVersion) throws IOException {
     versions.deleteVersions(lastExpiredVersion);
   }
 
   private VersionWriter openWriter() throws IOException {
-    Schema schema = IcebergSchema.convertTable(table);
+    boolean reusesName =
+        lake.schema().tables().stream()
+            .limit(table.id())
+            .map(Table::name)
+            .anyMatch(table.name()::equals);
     return new VersionWriter(
         lake,
         versions,
         versions.findLastVersion() + 1,
-        table.name(),
+        table.name() + (reusesName ? "/" + table.id() : ""),
         schema,
-        PartitionSpec.unpartitioned(),
+        partitions.listSpecs(),
         Map.of(
             TableProperties.DEFAULT_NAME_MAPPING,
-            NameMappingParser.toJson(IcebergSchema.mapNames(schema))));
+            NameMappingParser.toJson(IcebergSchema.mapNames(table))));
   }
 
   private DataFile describeFile(Pack pack, EventFile file) {
-    return DataFiles.builder(PartitionSpec.unpartitioned())
+    return partitions
+        .startFile(file)
         .withPath(store.locate(file.key()))
         .withFormat(FileFormat.PARQUET)
         .withFileSizeInBytes(file.sizeBytes())

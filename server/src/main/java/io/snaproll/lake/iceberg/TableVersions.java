@@ -49,6 +49,11 @@ record TableVersions(ObjectStore store, String tableKey) {
         store.list(getDirectory(), key -> parseVersion(key) == version || key.endsWith(HINT_NAME)));
   }
 
+  void deleteTable() throws IOException {
+    store.delete(getDirectory() + HINT_NAME);
+    deleteVersions(Integer.MAX_VALUE);
+  }
+
   void deleteVersions(int lastExpiredVersion) throws IOException {
     List<String> keys;
     do {

@@ -52,14 +52,17 @@ final class VersionWriter implements AutoCloseable {
       new ConcurrentRequests<>(MAX_CONCURRENT_PUT_COUNT);
   private @Nullable Snapshot lastSnapshot;
 
-  /** Tables of one lake that have equal {@code identity}s get the same UUID. */
+  /**
+   * Tables of one lake that have equal {@code identity}s get the same UUID. The first of {@code
+   * specs} is the default.
+   */
   VersionWriter(
       Lake lake,
       TableVersions versions,
       int version,
       String identity,
       Schema schema,
-      PartitionSpec spec,
+      List<PartitionSpec> specs,
       Map<String, String> extraProperties) {
     this.versions = versions;
     this.version = version;
@@ -70,16 +73,16 @@ final class VersionWriter implements AutoCloseable {
     properties.put(TableProperties.GC_ENABLED, "false");
     UUID uuid = UUID.nameUUIDFromBytes((lake.config().lakeId() + "/" + identity).getBytes(UTF_8));
     // TableMetadata.newTableMetadata would assign other field ids.
-    emptyTable =
+    TableMetadata.Builder builder =
         TableMetadata.buildFromEmpty(FORMAT_VERSION)
             .assignUUID(uuid.toString())
             .setLocation(store.locate(versions.tableKey()))
             .setCurrentSchema(schema, schema.highestFieldId())
-            .setDefaultPartitionSpec(spec)
+            .setDefaultPartitionSpec(specs.getFirst())
             .setDefaultSortOrder(SortOrder.unsorted())
-            .setProperties(properties)
-            .discardChanges()
-            .build();
+            .setProperties(properties);
+    specs.stream().skip(1).forEach(builder::addPartitionSpec);
+    emptyTable = builder.discardChanges().build();
     metadata = TableMetadata.buildFrom(emptyTable);
     operations = new MemoryTableOperations(emptyTable, store.locate(keyPrefix) + "-");
   }

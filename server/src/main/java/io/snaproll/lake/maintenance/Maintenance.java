@@ -112,13 +112,16 @@ public final class Maintenance {
             cursorSearch,
             deletePool);
     repeat("erase", packCheckMillis, eraser);
+    TablePurger purger = new TablePurger(environment, lake, log, proposer);
+    repeat("purge", packCheckMillis, purger);
     repeat("log", intervalMillis, new LogTrimmer(lake, log, deletePool, scale));
     LongSupplier activeBase =
         () ->
             Longs.min(
                 packer.getActiveBaseSnapshotId(),
                 merger.getActiveBaseSnapshotId(),
-                eraser.getActiveBaseSnapshotId());
+                eraser.getActiveBaseSnapshotId(),
+                purger.getActiveBaseSnapshotId());
     repeat(
         "boundary",
         intervalMillis,

@@ -19,11 +19,13 @@ import io.snaproll.merge.index.RunLayout.Footer;
 import io.snaproll.merge.index.RunLayout.Identity;
 import io.snaproll.merge.index.RunLayout.Range;
 import io.snaproll.schema.Schema;
+import io.snaproll.schema.Table;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -177,9 +179,11 @@ final class FileKeyIndex implements KeyIndex {
     PendingErasure erasure = findPendingErasure();
     RunSet.Lease erasureLease =
         erasure == null ? null : runSet.tryLeaseFirstRuns(tier, erasure.startSnapshotId());
+    RunSet.Lease fullLease =
+        erasureLease != null ? erasureLease : tryLeaseRunsOfDroppedTable(tier, freeDiskBytes);
     try (RunSet.Lease lease =
-        erasureLease != null
-            ? erasureLease
+        fullLease != null
+            ? fullLease
             : runSet.leaseCompactionInputs(bucketId, tier, freeDiskBytes, this::computeDepth)) {
       if (!lease.runs.isEmpty()) {
         // Checked again, so that no input has an event after the erasure's cutoff.
@@ -305,7 +309,9 @@ final class FileKeyIndex implements KeyIndex {
     long entryCount = sumOwnShare(inputs, Footer::entryCount);
     long entryBytes = sumOwnShare(inputs, Footer::entryBytes);
     Predicate<EntryCursor> filter =
-        BucketLayout.isOperator(bucketId) ? selectLivePages(range) : selectOwnKeys(inputs, range);
+        BucketLayout.isOperator(bucketId)
+            ? selectLivePages(range)
+            : selectOwnKeys(inputs, range).and(selectLiveTables(range));
     createRun(
         RunName.ofCompleteRun(range),
         file -> {
@@ -321,6 +327,48 @@ final class FileKeyIndex implements KeyIndex {
             writer.finish();
           }
         });
+  }
+
+  /** Leases all runs once after the drop of a table, whose keys may be in any of them. */
+  private RunSet.@Nullable Lease tryLeaseRunsOfDroppedTable(Tier tier, long freeDiskBytes) {
+    Run first = runSet.findFirstRun();
+    SchemaCatalog.Versions versions = lake.catalog().getVersions();
+    if (first == null || BucketLayout.isOperator(bucketId)) {
+      return null;
+    }
+    int firstVersion = versions.history().findVersion(first.range().lastSnapshotId());
+    int dropVersion =
+        firstVersion == versions.getLatest().version()
+            ? 0
+            : versions.getLatest().tables().stream()
+                .mapToInt(Table::getDropVersion)
+                .max()
+                .orElse(0);
+    RunSet.Lease lease =
+        dropVersion <= firstVersion
+            ? null
+            : runSet.tryLeaseFirstRuns(tier, versions.history().getFirstSnapshotId(dropVersion));
+    if (lease != null && lease.runs.stream().mapToLong(Run::sizeBytes).sum() > freeDiskBytes / 2) {
+      lease.close();
+      return null;
+    }
+    return lease;
+  }
+
+  /** A row's key starts with its table's id plus one. */
+  private Predicate<EntryCursor> selectLiveTables(Range range) {
+    BitSet droppedIds = new BitSet();
+    for (Table table : lake.catalog().getVersions().findSchema(range.lastSnapshotId()).tables()) {
+      droppedIds.set(table.id() + 1, table.isDropped());
+    }
+    if (droppedIds.isEmpty()) {
+      return _ -> true;
+    }
+    return entry -> {
+      ByteReader key = new ByteReader(entry.array);
+      key.seek(entry.keyOffset);
+      return !droppedIds.get(key.readUnsignedInt());
+    };
   }
 
   /** No later snapshot reads the entries of a view that has all its steps or is dropped. */

@@ -172,7 +172,8 @@ public final class ExpressionParser {
   private Expression parsePredicate() {
     Token first = tokens.peek();
     Expression left = parseConcatenation();
-    boolean negated = tokens.accept("not");
+    // A column's NOT NULL may follow its DEFAULT.
+    boolean negated = !tokens.peek(1).is("null") && tokens.accept("not");
     Expression predicate;
     if (tokens.accept("between")) {
       Expression lower = createCall(first, Operator.AT_LEAST, left, parseConcatenation());

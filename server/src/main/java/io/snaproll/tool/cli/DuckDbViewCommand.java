@@ -26,7 +26,7 @@ final class DuckDbViewCommand extends BaseCommand {
     if (table == null) {
       throw new IllegalArgumentException(
           "--table '%s' does not exist; the tables are %s"
-              .formatted(tableName, sql.getSchema().tables()));
+              .formatted(tableName, sql.getSchema().namedTables()));
     }
 
     sql.checkFiles(table);

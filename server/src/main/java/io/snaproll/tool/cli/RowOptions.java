@@ -27,7 +27,7 @@ final class RowOptions {
         .orElseThrow(
             () ->
                 new IllegalArgumentException(
-                    "--table '%s' is not one of %s".formatted(tableName, schema.tables())));
+                    "--table '%s' is not one of %s".formatted(tableName, schema.namedTables())));
   }
 
   /** Returns the accepted values by column index. */

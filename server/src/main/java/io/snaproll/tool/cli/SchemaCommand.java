@@ -2,10 +2,15 @@ package io.snaproll.tool.cli;
 
 import io.snaproll.tool.client.NodeClient;
 import io.snaproll.tool.client.NodeClient.SchemaState;
+import io.snaproll.tool.client.NodeClient.SchemaState.CheckState;
 import io.snaproll.tool.client.NodeClient.SchemaState.ViewState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,6 +54,7 @@ final class SchemaCommand extends BaseCommand {
         waitForBackfill(client, view, !changed.views().contains(view));
       }
     }
+    waitForChecks(client, changed, version);
     SourceCommand.awaitCreatedSources(client, ddl, getOut());
     return 0;
   }
@@ -66,11 +72,53 @@ final class SchemaCommand extends BaseCommand {
         getOut().println("-- the replacement of " + describeView(view.replacement()));
       }
     }
+    schema.checks().forEach(check -> getOut().println("-- " + describeCheck(check)));
     printGrants("-- ", schema);
   }
 
   private void printGrants(String prefix, SchemaState schema) {
     getOut().println(prefix + "views granted to sellers: " + schema.sellerViews());
+  }
+
+  private void waitForChecks(NodeClient client, SchemaState changed, int version)
+      throws IOException, InterruptedException {
+    Set<String> printedLines = new HashSet<>();
+    for (SchemaState schema = changed; ; schema = client.fetchSchema()) {
+      List<CheckState> checks =
+          schema.checks().stream()
+              .filter(check -> Objects.equals(check.schemaVersion(), version))
+              .toList();
+      for (CheckState check : checks) {
+        if (check.failure() != null) {
+          throw new IOException(describeCheck(check));
+        }
+        if (printedLines.add(describeCheck(check))) {
+          getOut().println(describeCheck(check));
+        }
+      }
+      if (schema.version() >= version && checks.isEmpty()) {
+        return;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private static String describeCheck(CheckState check) {
+    String outcome =
+        switch (check.state()) {
+          case "validating" ->
+              "is being validated: %d%%"
+                  .formatted(check.backfillPercent() / PRINTED_PERCENT_STEP * PRINTED_PERCENT_STEP);
+          case "failed" -> "failed and was dropped";
+          case "not_valid" -> "is NOT VALID";
+          default -> "is valid";
+        };
+    return "constraint %s of table %s %s%s"
+        .formatted(
+            check.name(),
+            check.table(),
+            outcome,
+            check.failure() == null ? "" : ": " + check.failure());
   }
 
   private void waitForBackfill(NodeClient client, ViewState created, boolean isReplacement)

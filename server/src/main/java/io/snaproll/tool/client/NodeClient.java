@@ -91,9 +91,19 @@ public final class NodeClient {
   public record SchemaState(
       int version,
       List<ViewState> views,
+      List<CheckState> checks,
       List<String> sellerViews,
       List<Change> changes,
       List<String> warnings) {
+    /** {@code schemaVersion} is the version that started a validation which runs or has failed. */
+    public record CheckState(
+        String table,
+        String name,
+        String state,
+        @Nullable Integer schemaVersion,
+        int backfillPercent,
+        @Nullable String failure) {}
+
     /** Returns the views, and after each its replacement. */
     public List<ViewState> listViewsAndReplacements() {
       return views.stream()

@@ -20,7 +20,7 @@ interface SourceRows extends Closeable {
     if (hasColumn(target)) {
       writeField(target, csv);
     } else {
-      target.writeValue(target.defaultText, TargetColumn.Notation.STANDARD, csv);
+      target.writeAbsentValue(csv);
     }
   }
 

@@ -127,6 +127,18 @@ final class TargetColumn {
     }
   }
 
+  /**
+   * Writes the CSV field of a row that lacks the column. No option converts the table's DEFAULT.
+   */
+  void writeAbsentValue(ByteWriter csv) {
+    if (defaultText != null || isPartition || field.defaultValue() == null) {
+      writeValue(defaultText, Notation.STANDARD, csv);
+    } else {
+      lastText = field.defaultValue();
+      CsvFields.writeQuoted(lastText, csv);
+    }
+  }
+
   /** Compares a number that is sent unconverted with those of the file's earlier rows. */
   void checkNotation(@Nullable String text) {
     try {

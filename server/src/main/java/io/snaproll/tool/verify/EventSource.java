@@ -2,6 +2,7 @@ package io.snaproll.tool.verify;
 
 import java.io.Serializable;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A small file, or a segment of a packed file, and the range of {@code _commit} that counts. In a
@@ -10,6 +11,8 @@ import java.util.List;
  *
  * @param checksum the CRC-32C of those bytes
  * @param objectChecksum the CRC-32C of all of {@code path}
+ * @param mayBeNarrow whether its table has widened a column, so that its files differ in types
+ * @param missingValues by index, the String or the Long of each absent column that is not NULL
  */
 public record EventSource(
     String path,
@@ -20,6 +23,8 @@ public record EventSource(
     boolean isPacked,
     long rowCount,
     int columnCount,
+    boolean mayBeNarrow,
+    Map<Integer, Serializable> missingValues,
     long firstCommit,
     long lastCommit,
     List<Integer> rejectedRequestIndexes)
@@ -34,6 +39,8 @@ public record EventSource(
         isPacked,
         rowCount,
         columnCount,
+        mayBeNarrow,
+        missingValues,
         firstCommit,
         lastCommit,
         rejectedRequestIndexes);

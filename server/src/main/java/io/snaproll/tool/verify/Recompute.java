@@ -74,12 +74,12 @@ public final class Recompute {
     Table table = batches.getFirst().table();
     String copyName = RelationRecompute.formatCopyName(table);
     String insert = " INSERT INTO %s FROM %s".formatted(copyName, quoteName(table.name()));
-    database.execute(new TableSql(table, List.of()).formatCreateBatchView(table));
+    database.execute(new TableSql(table, List.of()).formatCreateStoredView());
     database.execute(
         "CREATE OR REPLACE TABLE %s AS FROM %s".formatted(copyName, quoteName(table.name())));
     database.execute("DROP VIEW " + quoteName(table.name()));
     database.executeConcurrently(
-        batches.stream().map(batch -> batch.formatCreateBatchView(table) + insert).toList());
+        batches.stream().map(batch -> batch.formatCreateStoredView() + insert).toList());
   }
 
   /** Replaces the table {@code _groups} with the rows of an additive view. */

@@ -11,9 +11,11 @@ import io.snaproll.tool.verify.TableSql.Stage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Evaluates a whole view in DuckDB, over copies of its tables' live rows, and replaces the table
@@ -40,7 +42,7 @@ final class RelationRecompute {
    * the filter that keeps it from overflowing.
    */
   void evaluateView(View view) throws IOException {
-    if (view.declaration().isPortable()) {
+    if (view.declaration().isPortable() && hasOneNaming(view.declaration().relation())) {
       try {
         storeGroups(view, "FROM " + evaluateText(view.declaration()));
         return;
@@ -53,11 +55,39 @@ final class RelationRecompute {
     evaluateRelation(view, view.relation());
   }
 
+  /** Returns the copy with the column names of {@code table}, which may be an earlier version. */
+  private static String formatRenamedCopy(Table table) {
+    List<Integer> indexes = IntStream.range(0, table.columns().size()).boxed().toList();
+    return "(SELECT %s FROM %s AS _copy(%s))"
+        .formatted(
+            joinList(
+                indexes, i -> "_c%d AS %s".formatted(i, quoteName(table.columns().get(i).name()))),
+            formatCopyName(table),
+            joinList(indexes, i -> "_c" + i));
+  }
+
+  /** A view and its parents have the tables of their own times, which a rename may separate. */
+  private static boolean hasOneNaming(Relation relation) {
+    Map<List<Integer>, String> namesByColumn = new HashMap<>();
+    return relation
+        .streamTables()
+        .allMatch(
+            table ->
+                IntStream.range(0, table.columns().size())
+                    .allMatch(
+                        i -> {
+                          String name = table.columns().get(i).name();
+                          return namesByColumn
+                              .computeIfAbsent(List.of(table.id(), i), _ -> name)
+                              .equals(name);
+                        }));
+  }
+
   /** {@code relation} has the view's columns. */
   void evaluateRelation(View view, Relation relation) throws IOException {
     List<Stage> stages = new ArrayList<>();
     String query =
-        RelationSql.formatStagedQuery(relation, RelationRecompute::formatCopyName, stages);
+        RelationSql.formatStagedQuery(relation, RelationRecompute::formatRenamedCopy, stages);
     try {
       for (Stage stage : stages) {
         createWorkingTable(stage.name(), stage.query());
@@ -76,9 +106,10 @@ final class RelationRecompute {
     }
     // A column that was added after the view could make one of its names ambiguous.
     for (Table table : DeclaredShape.listTables(declaration.relation())) {
-      String columns = joinList(table.columns(), column -> quoteName(column.name()));
+      String columns = joinList(table.listVisibleColumns(), column -> quoteName(column.name()));
       queriesByName.put(
-          quoteName(table.name()), "SELECT %s FROM %s".formatted(columns, formatCopyName(table)));
+          quoteName(table.name()),
+          "SELECT %s FROM %s".formatted(columns, formatRenamedCopy(table)));
     }
     String resultName = "_result_" + workingTableNames.size();
     try {

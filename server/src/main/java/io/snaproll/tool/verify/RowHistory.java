@@ -18,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * Searches the events of one table up to a snapshot in DuckDB. It scans the files in batches, so
@@ -112,7 +111,7 @@ public final class RowHistory {
         ) TO %5$s (FORMAT csv, HEADER true)
         """
             .formatted(
-                joinList(table.columns(), RowHistory::formatCsvField),
+                joinList(table.listVisibleColumns(), RowHistory::formatCsvField),
                 joinList(listColumnIndexes(), this::formatNamedColumn),
                 key,
                 joinList(RowText.listKeyNames(table), name -> "_rows." + quoteName(name)),
@@ -211,6 +210,6 @@ public final class RowHistory {
   }
 
   private List<Integer> listColumnIndexes() {
-    return IntStream.range(0, table.columns().size()).boxed().toList();
+    return table.listVisibleColumnIndexes();
   }
 }

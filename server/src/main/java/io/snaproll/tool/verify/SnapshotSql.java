@@ -14,16 +14,19 @@ import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.Snapshot.CommittedFile;
 import io.snaproll.lake.SourceGap;
 import io.snaproll.lake.Sources;
+import io.snaproll.schema.ColumnDefault;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
 import io.snaproll.store.ConcurrentRequests;
 import java.io.IOException;
+import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,8 +88,15 @@ public final class SnapshotSql {
         .toList();
   }
 
-  /** Throws if a source had written only a part of {@code table} at snapshot {@code id}. */
+  /**
+   * Throws if {@code table} is purged, or if a source had written only a part of it at snapshot
+   * {@code id}.
+   */
   public void checkComplete(Table table, long id) {
+    if (manifest.schemaHistory().purges().contains(table.id())) {
+      throw new IllegalArgumentException(
+          "table=" + table + " was dropped, and its events are deleted");
+    }
     Sources sources = manifest.sources();
     SourceGap gap = sources == null ? null : sources.findTableGap(table.id(), id);
     if (gap != null) {
@@ -126,8 +136,27 @@ public final class SnapshotSql {
     return smallFileCount == 0 ? earlierId : snapshotId + smallFileCount;
   }
 
+  private static Map<Integer, Serializable> listMissingValues(Table table, EventFile file) {
+    Map<Integer, Serializable> values = new HashMap<>();
+    for (int i = file.columnCount(); i < table.columns().size(); i++) {
+      ColumnDefault value = table.findMissingValue(i);
+      if (value != null) {
+        values.put(
+            i,
+            table.columns().get(i).type().isVarchar()
+                ? value.getText()
+                : Long.valueOf(value.getNumber()));
+      }
+    }
+    return Map.copyOf(values);
+  }
+
   /** {@code locator} turns the key of a file into the path that DuckDB reads. */
   TableSql selectTable(Table table, UnaryOperator<String> locator) {
+    // A pack has the types of its writer's schema, which may be later than the snapshot's.
+    Table latest = lake.schema().tables().get(table.id());
+    boolean isWidened =
+        IntStream.range(0, latest.columns().size()).anyMatch(i -> latest.getDetails(i).isWidened());
     List<EventSource> sources = new ArrayList<>();
     for (Segment segment : segments) {
       for (PackIndex.Slice slice : segment.slices()) {
@@ -143,6 +172,8 @@ public final class SnapshotSql {
                   true,
                   slice.file().rowCount(),
                   slice.file().columnCount(),
+                  isWidened,
+                  listMissingValues(table, slice.file()),
                   segment.firstSnapshotId(),
                   lastId,
                   List.of()));
@@ -165,6 +196,8 @@ public final class SnapshotSql {
                   false,
                   file.rowCount(),
                   file.columnCount(),
+                  isWidened,
+                  listMissingValues(table, file),
                   commit,
                   commit,
                   committed.rejectedRequestIndexes()));

@@ -3,7 +3,7 @@ package io.snaproll.tool.verify;
 import static io.snaproll.tool.verify.Sql.joinList;
 import static io.snaproll.tool.verify.Sql.quoteName;
 
-import io.snaproll.schema.Column;
+import io.snaproll.schema.ColumnDefault;
 import io.snaproll.schema.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,15 +27,24 @@ record TableSql(Table table, List<EventSource> sources) {
 
   /** Returns a statement that needs nothing but the files. */
   String formatCreateView() {
-    return formatView("CREATE VIEW", table, listStages(), "");
+    return formatView("CREATE VIEW", table, table.listVisibleColumnIndexes(), listStages(), "");
   }
 
   /**
-   * Returns a statement that defines the table with the columns of {@code shape}, and reads the
-   * last stage from a table, as computed for all sources. A column that was added after a view is
-   * left out, because it would hide an alias of the same name.
+   * Returns a statement that defines the table with the column names of {@code shape}, and reads
+   * the last stage from a table, as computed for all sources. A column that was added after a view
+   * is left out, because it would hide an alias of the same name.
    */
   String formatCreateBatchView(Table shape) {
+    return formatCreateBatchView(shape, shape.listVisibleColumnIndexes());
+  }
+
+  /** Like {@link #formatCreateBatchView(Table)}, with every column at its index in the table. */
+  String formatCreateStoredView() {
+    return formatCreateBatchView(table, listColumnIndexes());
+  }
+
+  private String formatCreateBatchView(Table shape, List<Integer> columnIndexes) {
     String filter =
         sources.isEmpty()
             ? "false"
@@ -46,6 +55,7 @@ record TableSql(Table table, List<EventSource> sources) {
     return formatView(
         "CREATE TEMPORARY VIEW",
         shape,
+        columnIndexes,
         List.of(new Stage("_superseded", "FROM main._superseded WHERE " + filter)),
         table.schemaVersion() > 0 ? " OFFSET 0" : "");
   }
@@ -131,7 +141,8 @@ record TableSql(Table table, List<EventSource> sources) {
     return formatScan(files, position) + formatRejectionFilter(files);
   }
 
-  private String formatView(String command, Table shape, List<Stage> stages, String suffix) {
+  private String formatView(
+      String command, Table shape, List<Integer> columnIndexes, List<Stage> stages, String suffix) {
     return """
     %s %s AS
     WITH _events AS NOT MATERIALIZED (
@@ -149,16 +160,19 @@ record TableSql(Table table, List<EventSource> sources) {
             stages.stream()
                 .map(stage -> ", %s AS (\n  %s\n)".formatted(stage.name, stage.query))
                 .collect(Collectors.joining()),
-            IntStream.range(0, shape.columns().size())
-                .mapToObj(this::formatColumn)
+            columnIndexes.stream()
+                .map(index -> formatColumn(shape, index))
                 .collect(Collectors.joining(",\n")),
             suffix);
   }
 
-  private String formatColumn(int index) {
-    Column column = table.columns().get(index);
+  /** A type of {@code shape} may be too narrow for the later values of a column that it ignores. */
+  private String formatColumn(Table shape, int index) {
     return "  CAST(%s AS %s) AS %s"
-        .formatted(formatAlias(index), column.type(), quoteName(column.name()));
+        .formatted(
+            formatAlias(index),
+            table.columns().get(index).type(),
+            quoteName(shape.columns().get(index).name()));
   }
 
   /** The files have the same columns, which may be fewer or more than the table's. */
@@ -174,20 +188,25 @@ record TableSql(Table table, List<EventSource> sources) {
       SELECT _deleted, %1$s, %2$s
       FROM read_parquet([
     %3$s
-      ], hive_partitioning = false) AS _files(%4$s)\
+      ], hive_partitioning = false%5$s) AS _files(%4$s)\
     """
         .formatted(
             joinList(listColumnIndexes(), index -> formatValue(index, columnCount)),
             position,
             String.join(",\n", paths),
-            joinList(IntStream.range(0, columnCount).boxed().toList(), TableSql::formatAlias));
+            joinList(IntStream.range(0, columnCount).boxed().toList(), TableSql::formatAlias),
+            files.getFirst().mayBeNarrow() ? ", union_by_name = true" : "");
   }
 
   private String formatValue(int columnIndex, int fileColumnCount) {
+    ColumnDefault missingValue = table.findMissingValue(columnIndex);
     return columnIndex < fileColumnCount
         ? formatAlias(columnIndex)
-        : "CAST(NULL AS %s) AS %s"
-            .formatted(table.columns().get(columnIndex).type(), formatAlias(columnIndex));
+        : "CAST(%s AS %s) AS %s"
+            .formatted(
+                missingValue == null ? "NULL" : Sql.quoteText(missingValue.getText()),
+                table.columns().get(columnIndex).type(),
+                formatAlias(columnIndex));
   }
 
   private static String formatRejectionFilter(List<EventSource> files) {

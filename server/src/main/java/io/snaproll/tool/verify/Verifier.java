@@ -151,7 +151,7 @@ public final class Verifier {
     List<View> additiveViews = viewsByAdditivity.getOrDefault(true, List.of());
     List<View> otherViews = viewsByAdditivity.getOrDefault(false, List.of());
     long eventCount = 0;
-    for (Table table : snapshot.getSchema().tables()) {
+    for (Table table : snapshot.getSchema().namedTables()) {
       Predicate<View> readsTable =
           view -> view.relation().streamTables().anyMatch(read -> read.id() == table.id());
       if (!readsEveryTable && downloads.listViews().stream().noneMatch(readsTable)) {
