@@ -25,7 +25,7 @@ final class BinaryFormats {
 
   private static IllegalArgumentException createFailure(String finding) {
     return new IllegalArgumentException(
-        "the record %s; only plain JSON is read, as Kafka Connect's JsonConverter writes it"
+        "the record %s; this topic is read as JSON, and only --kafka-avro reads rows in Avro, with a schema registry's framing"
             .formatted(finding));
   }
 }

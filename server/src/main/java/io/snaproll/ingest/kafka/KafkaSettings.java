@@ -20,13 +20,18 @@ public record KafkaSettings(
     @Nullable String deadLetterTopic) {
   /** What a topic's records are, and where their rows' versions come from. */
   public enum Format {
+    /** Each record is one row, which its {@link RowDecoder} gives as JSON. */
     JSON,
     DEBEZIUM,
     DEBEZIUM_WITH_OFFSET_VERSIONS
   }
 
   /** The table of a topic's records. */
-  public record Source(String table, Format format, ParseOptions options) {}
+  public record Source(String table, Format format, ParseOptions options, RowDecoder decoder) {
+    Source(String table, Format format, ParseOptions options) {
+      this(table, format, options, RowDecoder.FLAT_JSON);
+    }
+  }
 
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSettings.class);
 
@@ -79,7 +84,7 @@ public record KafkaSettings(
             LOG.atWarn()
                 .addKeyValue("property", name)
                 .log("Ignoring a property of --kafka-config, because nodes join no consumer group");
-          } else {
+          } else if (!name.startsWith("schema.registry.") && !name.startsWith("basic.auth.")) {
             all.put(name, value);
           }
         });

@@ -2,7 +2,6 @@ package io.snaproll.ingest.kafka;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.kafka.KafkaPosition.RecordDigest;
 import io.snaproll.ingest.kafka.KafkaSettings.Format;
@@ -308,10 +307,8 @@ final class PartitionReader {
       Table table,
       ParseOptions options,
       Consumer<RowBatch> output) {
-    for (ConsumerRecord<byte[], byte[]> record : records) {
-      BinaryFormats.checkNotBinary(record.value());
-    }
     if (position.debezium != null) {
+      records.forEach(record -> BinaryFormats.checkNotBinary(record.value()));
       if (records.getLast().offset() - position.offset >= records.size()) {
         tombstoneRetention.checkGap(position);
       }
@@ -329,8 +326,11 @@ final class PartitionReader {
       throw new IllegalArgumentException(
           "a tombstone has no version; a delete is a row with \"_deleted\": true");
     } else {
-      parseRows(Lists.transform(records, ConsumerRecord::value), schema, table, options)
-          .forEach(output);
+      List<byte[]> rows =
+          records.stream()
+              .map(record -> source.decoder().decodeRow(record.value(), table))
+              .toList();
+      parseRows(rows, schema, table, options).forEach(output);
     }
     position.advancePast(records);
   }
@@ -368,7 +368,9 @@ final class PartitionReader {
   private String describeRowError(RequestException failure) {
     String reason = failure.detail().replaceFirst("^line \\d+: ", "");
     if (source.format() == Format.JSON && reason.contains("is unknown in table")) {
-      return reason + "; add the column, or start the node with --kafka-skip-unknown";
+      return reason
+          + "; add the column, map it with --kafka-field, or start the node with"
+          + " --kafka-skip-unknown";
     }
     return source.format() == Format.JSON && reason.endsWith("needs a unit")
         ? reason + "; start the node with --kafka-epoch-unit"

@@ -2,10 +2,15 @@ package io.snaproll.tool.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Table;
 import io.snaproll.ingest.kafka.KafkaSettings;
 import io.snaproll.ingest.kafka.KafkaSettings.Format;
+import io.snaproll.ingest.kafka.RowDecoder;
+import io.snaproll.ingest.kafka.SchemaRegistry;
 import io.snaproll.ingest.parse.ParseOptions;
 import io.snaproll.ingest.parse.Utf8Input;
 import io.snaproll.ingest.parse.ValueFormat;
@@ -20,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +35,8 @@ import picocli.CommandLine.Option;
 /** The options of Kafka ingest. */
 final class KafkaOptions {
   private static final Pattern MAPPING = Pattern.compile("([\\w.-]+)=(\\w+)");
+  private static final Pattern FIELD_MAPPING =
+      Pattern.compile("([\\w.-]+):(\\w+)=([^.]+(?:\\.[^.]+)*)");
 
   @Option(
       names = "--kafka-config",
@@ -42,6 +50,20 @@ final class KafkaOptions {
       showDefaultValue = Visibility.NEVER,
       description = "Consumes a topic of JSON rows.")
   private List<String> jsonMappings = new ArrayList<>();
+
+  @Option(
+      names = "--kafka-avro",
+      paramLabel = "TOPIC=TABLE",
+      showDefaultValue = Visibility.NEVER,
+      description = "Consumes a topic of Avro rows, whose schemas a registry has.")
+  private List<String> avroMappings = new ArrayList<>();
+
+  @Option(
+      names = "--kafka-field",
+      paramLabel = "TOPIC:COLUMN=PATH",
+      showDefaultValue = Visibility.NEVER,
+      description = "Takes a column of a topic's rows from a nested field, such as total.cents.")
+  private List<String> fieldMappings = new ArrayList<>();
 
   @Option(
       names = "--kafka-debezium",
@@ -68,26 +90,36 @@ final class KafkaOptions {
       names = "--kafka-skip-unknown",
       paramLabel = "TOPIC",
       showDefaultValue = Visibility.NEVER,
-      description = "Ignores the fields of a topic's JSON rows that are not columns.")
+      description = "Ignores the fields of a topic's rows that are not columns.")
   private List<String> topicsWithUnknownFields = new ArrayList<>();
 
   @Option(
       names = "--kafka-epoch-unit",
       paramLabel = "TOPIC=UNIT",
       showDefaultValue = Visibility.NEVER,
-      description = "Unit of the times since 1970 in a topic's JSON rows, such as milliseconds.")
+      description = "Unit of the times since 1970 in a topic's rows, such as milliseconds.")
   private Map<String, EpochUnit> epochUnitsByTopic = new HashMap<>();
 
   /** Returns null if no option is given. */
   @Nullable KafkaSettings loadSettings() throws IOException {
+    Map<String, String> properties = configFile == null ? Map.of() : readProperties(configFile);
+    SchemaRegistry registry = avroMappings.isEmpty() ? null : new SchemaRegistry(properties);
+    Table<String, String, List<String>> paths = parseFieldMappings();
     Map<String, KafkaSettings.Source> sources = new HashMap<>();
-    jsonMappings.forEach(mapping -> addSource(sources, "--kafka-json", mapping, false));
-    debeziumMappings.forEach(mapping -> addSource(sources, "--kafka-debezium", mapping, true));
-    for (String topic : Iterables.concat(topicsWithUnknownFields, epochUnitsByTopic.keySet())) {
+    Function<String, RowDecoder> json = topic -> new RowDecoder(null, Map.copyOf(paths.row(topic)));
+    Function<String, RowDecoder> avro =
+        topic -> new RowDecoder(registry, Map.copyOf(paths.row(topic)));
+    jsonMappings.forEach(mapping -> addSource(sources, "--kafka-json", mapping, false, json));
+    avroMappings.forEach(mapping -> addSource(sources, "--kafka-avro", mapping, false, avro));
+    debeziumMappings.forEach(
+        mapping -> addSource(sources, "--kafka-debezium", mapping, true, json));
+    for (String topic :
+        Iterables.concat(topicsWithUnknownFields, epochUnitsByTopic.keySet(), paths.rowKeySet())) {
       KafkaSettings.Source source = sources.get(topic);
       if (source == null || source.format() != Format.JSON) {
         throw new IllegalArgumentException(
-            "--kafka-skip-unknown and --kafka-epoch-unit need a topic of --kafka-json, not "
+            "--kafka-field, --kafka-skip-unknown and --kafka-epoch-unit need a topic of"
+                + " --kafka-json or --kafka-avro, not "
                 + topic);
       }
     }
@@ -103,17 +135,39 @@ final class KafkaOptions {
     }
     if (configFile == null || sources.isEmpty()) {
       throw new IllegalArgumentException(
-          "Kafka ingest needs --kafka-config, and --kafka-json or --kafka-debezium");
+          "Kafka ingest needs --kafka-config, and --kafka-json, --kafka-avro or --kafka-debezium");
     }
+    return new KafkaSettings(properties, sources, deadLetterTopic);
+  }
+
+  private static Map<String, String> readProperties(Path file) throws IOException {
     Properties properties = new Properties();
-    try (InputStream input = Files.newInputStream(configFile)) {
+    try (InputStream input = Files.newInputStream(file)) {
       properties.load(new InputStreamReader(Utf8Input.open(input), UTF_8));
     }
-    return new KafkaSettings(Maps.fromProperties(properties), sources, deadLetterTopic);
+    return Maps.fromProperties(properties);
+  }
+
+  /** Returns the paths by topic and column. */
+  private Table<String, String, List<String>> parseFieldMappings() {
+    Table<String, String, List<String>> paths = HashBasedTable.create();
+    for (String mapping : fieldMappings) {
+      Matcher matcher = FIELD_MAPPING.matcher(mapping);
+      if (!matcher.matches() || paths.contains(matcher.group(1), matcher.group(2))) {
+        throw new IllegalArgumentException(
+            "--kafka-field '" + mapping + "' is not TOPIC:COLUMN=PATH, or repeats a column");
+      }
+      paths.put(matcher.group(1), matcher.group(2), Splitter.on('.').splitToList(matcher.group(3)));
+    }
+    return paths;
   }
 
   private void addSource(
-      Map<String, KafkaSettings.Source> sources, String option, String mapping, boolean debezium) {
+      Map<String, KafkaSettings.Source> sources,
+      String option,
+      String mapping,
+      boolean debezium,
+      Function<String, RowDecoder> decoders) {
     Matcher matcher = MAPPING.matcher(mapping);
     if (!matcher.matches()) {
       throw new IllegalArgumentException(option + " '" + mapping + "' is not TOPIC=TABLE");
@@ -128,7 +182,10 @@ final class KafkaOptions {
             ? Format.DEBEZIUM_WITH_OFFSET_VERSIONS
             : Format.DEBEZIUM;
     Format format = debezium ? debeziumFormat : Format.JSON;
-    if (sources.put(topic, new KafkaSettings.Source(matcher.group(2), format, options)) != null) {
+    if (sources.put(
+            topic,
+            new KafkaSettings.Source(matcher.group(2), format, options, decoders.apply(topic)))
+        != null) {
       throw new IllegalArgumentException(option + " " + mapping + " repeats a topic");
     }
   }

@@ -1,0 +1,114 @@
+package io.snaproll.ingest.kafka;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Utf8;
+import io.snaproll.schema.Table;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.POJONode;
+
+/**
+ * Turns the value of a record that is one row into the JSON of its event. A field that is neither
+ * mapped nor a column stays in that JSON, so a mistyped path is noticed like any unknown field. The
+ * consumer's thread owns it.
+ *
+ * @param registry null if the records are JSON
+ * @param pathsByColumn the names of the nested fields that lead to a column's value
+ */
+public record RowDecoder(
+    @Nullable SchemaRegistry registry, Map<String, List<String>> pathsByColumn) {
+  static final RowDecoder FLAT_JSON = new RowDecoder(null, Map.of());
+
+  /** The magic byte 0, and a schema's id. */
+  private static final int FRAME_BYTES = 5;
+
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(StreamWriteFeature.WRITE_BIGDECIMAL_AS_PLAIN)
+          .build();
+
+  /** Throws an IllegalArgumentException for an invalid record. */
+  byte[] decodeRow(byte[] value, Table table) {
+    boolean isFramed = value.length >= FRAME_BYTES && value[0] == 0;
+    try {
+      if (registry != null) {
+        checkArgument(isFramed, "the record lacks a schema registry's magic byte 0 and schema id");
+        int schemaId = ByteBuffer.wrap(value).getInt(1);
+        return mapFields(
+            AvroReader.readDatum(registry.getSchema(schemaId), value, FRAME_BYTES), table);
+      }
+      byte[] json =
+          isFramed && value.length > FRAME_BYTES && value[FRAME_BYTES] == '{'
+              ? Arrays.copyOfRange(value, FRAME_BYTES, value.length)
+              : value;
+      BinaryFormats.checkNotBinary(json);
+      if (pathsByColumn.isEmpty()) {
+        return json;
+      }
+      checkArgument(Utf8.isWellFormed(json), "the record is not valid UTF-8");
+      return mapFields(MAPPER.readTree(json), table);
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException("the record is invalid: " + e.getOriginalMessage(), e);
+    }
+  }
+
+  private byte[] mapFields(JsonNode value, Table table) {
+    if (!(value instanceof ObjectNode record)) {
+      throw new IllegalArgumentException("expected one object in the record");
+    }
+    ObjectNode row = MAPPER.createObjectNode();
+    pathsByColumn.forEach(
+        (column, path) -> {
+          JsonNode field = record;
+          for (String name : path) {
+            field = field.isNull() ? field : field.path(name);
+          }
+          if (!field.isMissingNode()) {
+            row.set(column, field);
+          }
+        });
+    pathsByColumn.values().forEach(path -> removePath(record, path));
+    for (Map.Entry<String, JsonNode> field : record.properties()) {
+      checkArgument(
+          !pathsByColumn.containsKey(field.getKey()),
+          "the record has a field %s besides the one that --kafka-field maps to that column",
+          field.getKey());
+      row.set(field.getKey(), field.getValue());
+    }
+    for (Map.Entry<String, JsonNode> field : row.properties()) {
+      if (field.getValue() instanceof POJONode || field.getValue().isContainer()) {
+        checkArgument(
+            table.columns().stream().noneMatch(c -> c.name().equalsIgnoreCase(field.getKey())),
+            "the value of column %s %s",
+            field.getKey(),
+            field.getValue() instanceof POJONode reason ? reason.getPojo() : "is nested");
+        field.setValue(MAPPER.nullNode());
+      }
+    }
+    return MAPPER.writeValueAsBytes(row);
+  }
+
+  /** Also removes each parent that is then empty, or that is null. */
+  private static void removePath(ObjectNode parent, List<String> path) {
+    JsonNode child = parent.path(path.getFirst());
+    if (path.size() > 1 && child instanceof ObjectNode nested) {
+      removePath(nested, path.subList(1, path.size()));
+    }
+    if (path.size() == 1 || child.isNull() || (child.isObject() && child.isEmpty())) {
+      parent.remove(path.getFirst());
+    }
+  }
+}
