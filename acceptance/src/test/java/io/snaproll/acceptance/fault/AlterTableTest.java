@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Columns and tables are altered and dropped under amendments and reads, with kills and a lost
  * disk. Seller 0 has only the rows that the test spells out.
  */
+@Order(3)
 class AlterTableTest {
   private static final String SCHEMA_DDL =
       """
