@@ -90,6 +90,9 @@ final class ChangeEndpoint {
 
   private CompletableFuture<ApiResponse> readChanges(
       ServeService serve, ApiRequest request, Query query, long fromId, long toId) {
+    if (query.offset() > 0) {
+      throw refusePaging("offset");
+    }
     RequestContext context = request.context().get();
     RequestContext oldContext = context.createChild();
     return exportRows(serve, request, query, fromId, oldContext)
@@ -152,10 +155,14 @@ final class ChangeEndpoint {
           "changes take %s and %s, not %s".formatted(FROM_SNAPSHOT, TO_SNAPSHOT, name));
     }
     if (ORDER_PARAMETERS.contains(name)) {
-      throw RequestException.invalid(
-          "changes do not take %s: they are complete, and ordered by their dimensions"
-              .formatted(name));
+      throw refusePaging(name);
     }
+  }
+
+  private static RequestException refusePaging(String parameterName) {
+    return RequestException.invalid(
+        "changes do not take %s: they are complete, and ordered by their dimensions"
+            .formatted(parameterName));
   }
 
   private static long parseSnapshotId(Map<String, String> textsByName, String name) {

@@ -9,9 +9,11 @@ import io.snaproll.query.execute.ResultRows;
 import io.snaproll.query.execute.Rows;
 import io.snaproll.query.plan.Query;
 import io.snaproll.query.plan.ResultColumn;
+import io.snaproll.query.plan.RowOrder;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.Measure;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -59,6 +61,10 @@ public final class ChangedRowWriter {
   }
 
   private final List<ResultColumn> dimensions;
+
+  /** The dimensions in the order of the rows, which for a table is not that of its columns. */
+  private final List<ResultColumn> sortColumns;
+
   private final Measure[] measures;
   private final boolean isJson;
   private final RowFormatter formatter;
@@ -72,6 +78,7 @@ public final class ChangedRowWriter {
   public ChangedRowWriter(
       Query query, @Nullable String jsonPrefix, QueryResult oldResult, QueryResult newResult) {
     dimensions = query.shape().groupBy();
+    sortColumns = Arrays.stream(query.order().keys()).map(RowOrder.Key::column).toList();
     measures = query.shape().layout().measures();
     isJson = jsonPrefix != null;
     oldRows = new Cursor(oldResult);
@@ -129,7 +136,7 @@ public final class ChangedRowWriter {
   }
 
   private int compareDimensions(ResultRows oldBatch, ResultRows newBatch) {
-    for (ResultColumn dimension : dimensions) {
+    for (ResultColumn dimension : sortColumns) {
       int order =
           oldBatch
               .getDimension(oldRows.row, dimension.index())

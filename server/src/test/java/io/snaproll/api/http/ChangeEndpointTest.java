@@ -49,6 +49,8 @@ final class ChangeEndpointTest {
             Map.entry("busy_sellers?", 1),
             Map.entry("days?", 1),
             Map.entry("overall?", 0),
+            Map.entry("leaders?", 2),
+            Map.entry("visits?", 4),
             Map.entry("copies?", 2),
             Map.entry("copies?group_by=label", 1));
     Random random = new Random(1);
@@ -67,6 +69,9 @@ final class ChangeEndpointTest {
                   choose(random, "null", "\"\"", "\"é\\\"\"", "\"z\""),
                   choose(random, "null", "0", "-3", "7", "" + Long.MAX_VALUE)));
         }
+      }
+      for (int i = 0; i < 3; i++) {
+        server.commitVisit(random.nextInt(12), random.nextInt(3), 1 + random.nextInt(3));
       }
       snapshotIds.add(server.node.commitLines(lines.toString()));
       long fromId = snapshotIds.get(Math.max(0, round - random.nextInt(3)));
@@ -130,6 +135,8 @@ final class ChangeEndpointTest {
             "from_snapshot is repeated",
             "totals/changes?l%69mit=1&" + range,
             "do not take limit",
+            "visits/changes?offset=1&" + range,
+            "do not take offset",
             "totals/changes?tag=a&" + range,
             "not tag",
             "labels/changes?group_by=day&" + range,

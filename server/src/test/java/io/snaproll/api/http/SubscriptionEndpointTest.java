@@ -55,6 +55,9 @@ final class SubscriptionEndpointTest {
             List.of("labels?seller_id=0&group_by="),
             List.of("days?day=2027-01-02"),
             List.of("busy_sellers?seller_id=3"),
+            List.of("leaders?seller_id=1"),
+            List.of("visits?seller_id=1"),
+            List.of("visits?seller_id=1&offset=1"),
             List.of("copies?seller_id=2"));
     List<RawHttpClient> streams = new ArrayList<>();
     List<JsonNode> answers = new ArrayList<>();
@@ -66,6 +69,7 @@ final class SubscriptionEndpointTest {
     for (int round = 0; round < 8; round++) {
       long snapshotId = 0;
       for (int i = 0; i <= round; i++) {
+        server.commitVisit(random.nextInt(8), random.nextInt(2), 1 + random.nextInt(3));
         snapshotId =
             server.node.commitLines(
                 server.formatSale(

@@ -51,6 +51,12 @@ final class ViewServer implements AutoCloseable {
           CREATE MATERIALIZED VIEW days AS SELECT day, COUNT(*) AS row_count FROM sales GROUP BY 1;
           CREATE MATERIALIZED VIEW overall AS SELECT MAX(cents) AS most, COUNT(*) AS row_count FROM sales;
           CREATE MATERIALIZED VIEW copies AS SELECT seller_id, label FROM sales;
+          CREATE MATERIALIZED VIEW leaders AS SELECT seller_id, id FROM (
+            SELECT seller_id, id, ROW_NUMBER() OVER (PARTITION BY seller_id ORDER BY cents DESC, id) AS n
+            FROM sales) ranked WHERE n <= 2;
+          CREATE TABLE visits (
+            id BIGINT NOT NULL PRIMARY KEY, version BIGINT NOT NULL, day DATE NOT NULL, seller_id BIGINT NOT NULL
+          ) WITH (version_column = 'version', time_column = 'day', sort_columns = 'seller_id');
           GRANT SELECT ON totals, statistics TO seller;
           """);
 
@@ -104,6 +110,14 @@ final class ViewServer implements AutoCloseable {
 
   String formatDelete(long id) {
     return "{\"id\":%d,\"version\":%d,\"_deleted\":true}\n".formatted(id, ++nextVersion);
+  }
+
+  long commitVisit(long id, long sellerId, int dayOfMonth) throws Exception {
+    String line =
+        "{\"id\":%d,\"version\":%d,\"seller_id\":%d,\"day\":\"2027-01-%02d\"}"
+            .formatted(id, ++nextVersion, sellerId, dayOfMonth);
+    String body = send(Caller.LOCAL, "/v1/tables/visits/events", line).body();
+    return Json.MAPPER.readTree(body).required("snapshot_id").asLong();
   }
 
   long commitSale(long id, long sellerId, long cents) throws IOException {
