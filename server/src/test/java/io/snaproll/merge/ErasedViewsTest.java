@@ -17,6 +17,7 @@ import io.snaproll.lake.LogEntry;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.Proposal;
 import io.snaproll.lake.SnapshotKeys;
+import io.snaproll.lake.TablePurges;
 import io.snaproll.lake.datafile.PackWriter;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndex;
@@ -59,6 +60,29 @@ final class ErasedViewsTest {
   @BeforeEach
   void createLake() throws IOException {
     createLake(SCHEMA);
+  }
+
+  @Test
+  void segmentsFromBeforeAPurgeNeverContinueLaterOnes() throws IOException {
+    createLake(
+        SchemaDefinition.capture(
+            SCHEMA.ddl()
+                + """
+                CREATE TABLE notes (id BIGINT PRIMARY KEY, v INT NOT NULL) WITH (version_column = 'v');
+                CREATE MATERIALIZED VIEW noted AS
+                SELECT address, COUNT(*) AS n FROM orders JOIN notes USING (id) GROUP BY 1;
+                """));
+    List<ChangeRange> original = mergeFirstSnapshot(_ -> false);
+    SchemaDefinition drop = SchemaDefinition.capture(lake.schema(), "DROP TABLE notes CASCADE");
+    apply(Command.ChangeSchema.create(lake.schema(), drop, 1));
+    apply(new Command.PurgeTable(new TablePurges.Purge(1, 0, 0, 0)));
+    List<ChangeRange> regenerated = mergeFirstSnapshot(_ -> false);
+
+    assertThat(regenerated.size()).isBetween(2, original.size() - 1);
+    for (int switchIndex = 1; switchIndex < original.size(); switchIndex++) {
+      ChangePosition position = original.get(switchIndex - 1).end();
+      assertThat(regenerated).noneMatch(range -> range.continues(position));
+    }
   }
 
   @Test

@@ -23,6 +23,7 @@ import io.snaproll.merge.index.FileKeyIndexFactory;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.KeyIndex.Tier;
+import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.store.InterceptedStore;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -75,6 +76,28 @@ final class FileKeyIndexTest {
     assertContent(factory.open(0), 1);
     factory.destroy(0);
     assertContent(factory.open(0), 0);
+  }
+
+  @Test
+  void removesTheKeysOfADroppedTableFromAllRuns() throws IOException {
+    String keptKey = "\1kept";
+    String droppedKey = "\2dropped";
+    KeyIndex index = factory.open(0);
+    Map<String, String> rows = new HashMap<>(Map.of(keptKey, "a", droppedKey, "b"));
+    // A run of this size is not merged with a small one otherwise.
+    Random random = new Random(1);
+    random.longs(100_000).forEach(number -> rows.put("\2" + number, "c"));
+    index.write(1, createOverlay(rows));
+    LakeState state = new CommitLog(lake).loadManifestState();
+    SchemaDefinition drop = SchemaDefinition.capture(lake.schema(), "DROP TABLE refunds CASCADE");
+    for (Command command :
+        List.of(new Command.Barrier(), Command.ChangeSchema.create(lake.schema(), drop, 1))) {
+      long id = state.getLatest().id() + 1;
+      var _ = state.apply(new LogEntry(id, id, id, List.of(new Proposal(id, id - 1, command))));
+    }
+    index.write(2, createOverlay(Map.of("\1later", "d")));
+    compact(index);
+    assertValues(index, List.of(keptKey, droppedKey), Map.of(keptKey, "a"));
   }
 
   @ParameterizedTest

@@ -201,6 +201,30 @@ final class PostgresCatalogTest {
   }
 
   @Test
+  void followsTheDatabaseAfterTheLakeWidensAndDropsColumns() {
+    table =
+        fixture.createTable(
+            "CREATE TABLE @ (id bigint PRIMARY KEY, note text NOT NULL, c bigint);"
+                + " INSERT INTO @ VALUES (1, 'a', 1)");
+    SourceCluster cluster = fixture.cluster;
+    table.createSource("id BIGINT PRIMARY KEY, note TEXT NOT NULL, c INT NOT NULL");
+    cluster
+        .changeSchema(
+            """
+            DROP MATERIALIZED VIEW %1$s_rows;
+            ALTER TABLE %1$s DROP note, ALTER c TYPE BIGINT, ALTER c DROP NOT NULL;
+            CREATE MATERIALIZED VIEW %1$s_rows AS SELECT id, c, COUNT(*) AS n FROM %1$s GROUP BY 1, 2
+            """
+                .formatted(table.name))
+        .requireStatus(200);
+    String query = table.expandNames("SELECT id, c FROM @");
+    cluster.waitUntilEqual(table.name, query);
+
+    table.executeSql("ALTER TABLE @ DROP note; INSERT INTO @ VALUES (2, 5000000000), (3, NULL)");
+    cluster.waitUntilEqual(table.name, query);
+  }
+
+  @Test
   void copiesAgainWhenTheLakeAddsColumn() {
     createSource("");
     fixture

@@ -11,8 +11,10 @@ import io.snaproll.cluster.LocalTransport;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
+import io.snaproll.lake.TablePurges;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.SystemEnvironment;
+import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.tool.verify.LakeBuilder;
 import java.nio.file.Path;
 import java.util.List;
@@ -63,6 +65,33 @@ class IcebergPublisherTest {
       assertThat(lake.store().list(METADATA_PREFIX))
           .noneMatch(key -> key.matches(".*/v[12][-.][^/]*"))
           .contains(METADATA_PREFIX + "v3.metadata.json", METADATA_PREFIX + "v10.metadata.json");
+    }
+  }
+
+  @Test
+  void deletesADroppedTableOnlyOnceItIsPurged(@TempDir Path directory) throws Exception {
+    LakeBuilder builder = new LakeBuilder(directory, DDL);
+    builder.commitEvents("{\"id\":1,\"version\":1}");
+    builder.commitPack();
+    Lake lake = builder.lake;
+    Member self = new Member("node", 1, "local", 0, List.of(Member.Role.values()));
+    try (SystemEnvironment environment = new SystemEnvironment(Throwable::printStackTrace)) {
+      Cluster cluster =
+          new Cluster(environment, new LocalTransport.Network().connect(self), lake, self);
+      cluster.start();
+      waitUntil(cluster.ownMembership()::isMember, TIMEOUT);
+      IcebergPublisher publisher = new IcebergPublisher(environment, lake, cluster.log());
+      SchemaDefinition drop = SchemaDefinition.capture(lake.schema(), "DROP TABLE t CASCADE");
+      commit(cluster, Command.ChangeSchema.create(lake.schema(), drop, 1));
+      waitUntil(() -> lake.schema().version() == 1, TIMEOUT);
+      publisher.publishIfDue();
+      assertThat(lake.store().list(METADATA_PREFIX)).isNotEmpty();
+
+      // An empty range of snapshots stands for those that have expired.
+      commit(cluster, new Command.PurgeTable(new TablePurges.Purge(0, 0, 0, 0)));
+      waitUntil(() -> lake.catalog().getVersions().history().purges().contains(0), TIMEOUT);
+      publisher.publishIfDue();
+      assertThat(lake.store().list(METADATA_PREFIX)).isEmpty();
     }
   }
 
