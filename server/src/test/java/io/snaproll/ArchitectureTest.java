@@ -19,6 +19,7 @@ import io.snaproll.ingest.IngestService;
 import io.snaproll.query.execute.PointQuery;
 import io.snaproll.query.execute.ShardSet;
 import io.snaproll.query.plan.QueryParser;
+import io.snaproll.sql.value.Floats;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -162,7 +163,8 @@ final class ArchitectureTest {
     assertThat(listFloatingPointUses(CLASSES.get("io.snaproll.tool.cli.LocalCluster")))
         .isNotEmpty();
     for (JavaClass type : CLASSES) {
-      if (EXACT_PACKAGES.contains(findLayerPackage(type))) {
+      // The fraction of a percentile, and a value that a statement casts to double precision.
+      if (EXACT_PACKAGES.contains(findLayerPackage(type)) && !type.isEquivalentTo(Floats.class)) {
         assertThat(listFloatingPointUses(type)).as(type.getName()).isEmpty();
       }
     }

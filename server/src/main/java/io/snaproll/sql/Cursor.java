@@ -1,12 +1,11 @@
 package io.snaproll.sql;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.snaproll.sql.error.SqlState;
 import io.snaproll.sql.value.SessionZone;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +60,10 @@ final class Cursor {
 
   /** {@code formats} and {@code sessionZone} are those in which the rows will be sent. */
   CompletableFuture<Result> fetchRows(
-      Statement.Fetch fetch, boolean[] formats, SessionZone sessionZone) {
+      Statement.Fetch fetch,
+      boolean[] formats,
+      SessionZone sessionZone,
+      BiFunction<Result, Long, CompletableFuture<Result>> reader) {
     if (!sessionZone.name().equals(zone.name())) {
       throw SqlState.FEATURE_NOT_SUPPORTED.createError(
           "the cursor was declared in TimeZone=%s, and the session now has TimeZone=%s"
@@ -72,7 +74,7 @@ final class Cursor {
             && !Arrays.equals(formats, isBinary)
             && (result.rows() instanceof EncodedRows || (declaration.isBinary() && !zone.isUtc()));
     if (!needsOtherRows) {
-      return completedFuture(move(fetch));
+      return reader.apply(result, countNeededRows(fetch)).thenApply(_ -> move(fetch));
     }
     if (query == null) {
       throw SqlState.FEATURE_NOT_SUPPORTED.createError(
@@ -80,12 +82,12 @@ final class Cursor {
     }
     return query
         .apply(formats)
-        .thenApply(
+        .thenCompose(
             other -> {
               result.release();
               result = other;
               isBinary = formats;
-              return move(fetch);
+              return fetchRows(fetch, formats, sessionZone, reader);
             });
   }
 
@@ -95,6 +97,13 @@ final class Cursor {
 
   void close() {
     result.release();
+  }
+
+  private long countNeededRows(Statement.Fetch fetch) {
+    if (fetch.direction() != Direction.ABSOLUTE) {
+      return position + fetch.count();
+    }
+    return fetch.count() < 0 ? Long.MAX_VALUE : fetch.count();
   }
 
   private Result move(Statement.Fetch fetch) {

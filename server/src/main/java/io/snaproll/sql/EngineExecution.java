@@ -8,7 +8,6 @@ import com.google.common.collect.Lists;
 import io.snaproll.query.coordinate.Answer;
 import io.snaproll.query.format.QueryResult;
 import io.snaproll.query.plan.Query;
-import io.snaproll.query.plan.QueryBuilder;
 import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.ColumnType;
@@ -36,49 +35,52 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers one query through the engine, in three steps: an engine plans it, the query path reads
  * its views at one snapshot with the caller's filter, and an engine runs it over those rows. No
- * engine is held during the reads. The steps run one after another, on different threads.
+ * engine is held during the reads. The steps run one after another, on different threads. If the
+ * first step finds that the node can run the query, the others follow only if that fails.
  */
 final class EngineExecution {
-  /** The query path, as one caller may use it. */
-  interface Reader {
-    /** Returns the views that the caller sees now. */
-    Catalog getCatalog();
-
-    QueryBuilder startQuery(View view);
-
-    /** {@code allViews} are those that the statement reads at the same snapshot. */
-    CompletableFuture<Answer> read(List<Query> queries, List<View> allViews, ReadOptions options);
-
-    /** Is called on the request's executor, once the first read has chosen the snapshot. */
-    void handleSnapshot(long snapshotId);
+  /** Runs a plan in the node, and then {@code fallback} if the engine may do better. */
+  interface NodeRunner {
+    CompletableFuture<Result> runPlan(NodePlan plan, Supplier<CompletableFuture<Result>> fallback);
   }
 
   private record EnginePlan(
       EngineConnection.Binding binding,
       List<ViewScan> scans,
       boolean hasFollowedEquality,
-      boolean keepsJoinOrder) {}
+      boolean keepsJoinOrder,
+      @Nullable NodePlan nodePlan) {}
 
   private final Prepared prepared;
   private final Statement.Read statement;
   private final Frame frame;
-  private final Reader reader;
+  private final ViewReader reader;
   private final RequestContext context;
+  private final LongAdder runCount;
   private final List<QueryResult> inputs = new ArrayList<>();
 
   /** What EXPLAIN shows of the reads. */
   private final List<String> shardRequests = new ArrayList<>();
 
-  EngineExecution(Prepared prepared, Frame frame, Reader reader, RequestContext context) {
+  EngineExecution(
+      Prepared prepared,
+      Frame frame,
+      ViewReader reader,
+      RequestContext context,
+      LongAdder runCount) {
+    this.runCount = runCount;
     this.prepared = prepared;
     this.frame = frame;
     this.reader = reader;
@@ -86,14 +88,24 @@ final class EngineExecution {
     statement = (Statement.Read) prepared.statement;
   }
 
-  CompletableFuture<Result> start(EnginePool engines, SqlRequest request, boolean[] isBinary) {
+  /** {@code runner} is null if the node has already failed to run the query. */
+  CompletableFuture<Result> start(
+      EnginePool engines, SqlRequest request, boolean[] isBinary, @Nullable NodeRunner runner) {
     context.setTimeout(0, request.timer()::checkLimit);
     return engines
-        .submit(context, request.timer(), engine -> createPlan(engine, true))
-        .thenCompose(
-            plan ->
-                readViews(plan.scans(), request.options(), request.executor())
-                    .thenCompose(answer -> submitPlan(engines, request, plan, answer, isBinary)));
+        .submit(context, request.timer(), engine -> createPlan(engine, true, runner != null))
+        .thenComposeAsync(
+            plan -> {
+              Supplier<CompletableFuture<Result>> inEngine =
+                  () ->
+                      readViews(plan.scans(), request.options(), request.executor())
+                          .thenCompose(
+                              answer -> submitPlan(engines, request, plan, answer, isBinary));
+              return runner == null || plan.nodePlan() == null || prepared.isExplain()
+                  ? inEngine.get()
+                  : runner.runPlan(plan.nodePlan(), inEngine);
+            },
+            request.executor());
   }
 
   /**
@@ -119,7 +131,7 @@ final class EngineExecution {
     inputs.clear();
     shardRequests.clear();
     return engines
-        .submit(context, request.timer(), engine -> createPlan(engine, false))
+        .submit(context, request.timer(), engine -> createPlan(engine, false, false))
         .thenCompose(
             plan ->
                 readAtSnapshot(plan.scans(), completedFuture(answer), request.executor())
@@ -138,7 +150,7 @@ final class EngineExecution {
         && error.state() == SqlState.CHARACTER_NOT_IN_REPERTOIRE;
   }
 
-  private EnginePlan createPlan(PostgresEngine engine, boolean followsEqualities)
+  private EnginePlan createPlan(PostgresEngine engine, boolean followsEqualities, boolean triesNode)
       throws IOException {
     Catalog catalog = reader.getCatalog();
     EngineConnection connection = engine.connect(catalog.getEngineSql(statement.query()));
@@ -174,23 +186,40 @@ final class EngineExecution {
       QueryTree tree = parsed.description().tree();
       EngineCatalog objects =
           EngineCatalog.read(connection, tree, name -> catalog.getRelation(name).view(), planning);
+      StatementConditions constants =
+          StatementConditions.evaluate(connection, binding, tree, objects, planning);
       ScanConditions conditions =
-          new ScanConditions(
-              StatementConditions.evaluate(connection, binding, tree, objects, planning),
-              objects,
-              followsEqualities,
-              planning);
-      List<ViewScan> scans = new ArrayList<>();
-      for (ViewUsage usage : ViewUsage.analyze(tree, objects, conditions)) {
-        scans.add(new ViewScan(catalog.getRelation(usage.view().name()), usage, frame, context));
-      }
+          new ScanConditions(constants, objects, followsEqualities, planning);
+      List<ViewUsage> usages = new ArrayList<>(ViewUsage.analyze(tree, objects, conditions));
       // The newest view chooses the snapshot, since it may not exist at one that the others have.
-      scans.sort(Comparator.comparingInt(scan -> -scan.view().id()));
+      usages.sort(Comparator.comparingInt(usage -> -usage.view().id()));
+      List<ViewScan> scans = new ArrayList<>();
+      for (ViewUsage usage : usages) {
+        ViewRelation relation = catalog.getRelation(usage.view().name());
+        scans.add(new ViewScan(relation, usage, UnaryOperator.identity(), frame, context));
+      }
+      Consumer<Set<ColumnCondition>> unitCheck =
+          unknown ->
+              UnitChecker.check(
+                  tree,
+                  objects,
+                  conditions,
+                  condition ->
+                      unknown.contains(condition) ? null : findSingleValue(condition, planning),
+                  planning);
       // The first plan has checked the units of a statement that is repeated.
       if (followsEqualities) {
-        UnitChecker.check(
-            tree, objects, conditions, condition -> findSingleValue(condition, planning), planning);
+        unitCheck.accept(Set.of());
       }
+      NodePlan nodePlan =
+          triesNode && !parsed.hasClockLiteral()
+              ? NodePlan.tryCreate(
+                  catalog,
+                  new NodePlan.Analysis(tree, objects, constants, usages),
+                  frame,
+                  unknown -> passesCheck(unitCheck, unknown),
+                  planning)
+              : null;
       return new EnginePlan(
           switch (statement.destination()) {
             case Statement.ToCopy(String options) ->
@@ -208,7 +237,18 @@ final class EngineExecution {
           },
           scans,
           conditions.hasFollowedEquality(),
-          tree.countOuterJoins() > 1);
+          tree.countOuterJoins() > 1,
+          nodePlan);
+    }
+  }
+
+  private static boolean passesCheck(
+      Consumer<Set<ColumnCondition>> unitCheck, Set<ColumnCondition> unknownConditions) {
+    try {
+      unitCheck.accept(unknownConditions);
+      return true;
+    } catch (SqlException _) {
+      return false;
     }
   }
 
@@ -245,7 +285,7 @@ final class EngineExecution {
             .thenComposeAsync(
                 _ ->
                     scans.isEmpty()
-                        ? reader.read(List.of(), List.of(), options)
+                        ? reader.read(List.of(), List.of(), options, context)
                         : readView(
                             scans.getFirst(), Lists.transform(scans, ViewScan::view), options),
                 executor)
@@ -266,15 +306,7 @@ final class EngineExecution {
       result =
           result.thenComposeAsync(
               first ->
-                  readView(
-                          scan,
-                          List.of(),
-                          new ReadOptions(
-                              0,
-                              OptionalLong.of(first.snapshotId()),
-                              Optional.empty(),
-                              OptionalLong.empty(),
-                              false))
+                  readView(scan, List.of(), ViewReader.createOptions(first.snapshotId(), false))
                       .thenApply(_ -> first),
               executor);
     }
@@ -283,15 +315,15 @@ final class EngineExecution {
 
   private CompletableFuture<Answer> readView(
       ViewScan scan, List<View> allViews, ReadOptions options) {
-    Query query = scan.buildQuery(() -> reader.startQuery(scan.view()), frame, options);
+    Query query = scan.buildQuery(() -> reader.startQuery(scan.view()), frame).toExport(options);
     if (statement.destination() instanceof Statement.ToExplain explain) {
       shardRequests.add(query.text());
       if (!explain.analyzes()) {
-        return reader.read(List.of(), List.of(), options);
+        return reader.read(List.of(), List.of(), options, context);
       }
     }
     return reader
-        .read(List.of(query), allViews, query.options())
+        .read(List.of(query), allViews, query.options(), context)
         .thenApply(
             answer -> {
               inputs.addAll(answer.results());
@@ -301,6 +333,7 @@ final class EngineExecution {
 
   private Result runPlan(PostgresEngine engine, EnginePlan plan, Answer answer, boolean[] isBinary)
       throws IOException {
+    runCount.increment();
     // A view may have been revoked while the reads waited for their snapshot.
     Catalog catalog = reader.getCatalog();
     EngineConnection connection = engine.connect(catalog.getEngineSql(statement.query()));
@@ -313,7 +346,9 @@ final class EngineExecution {
     EncodedRows rows = readRows(connection, plan.binding(), isBinary);
     if (statement.destination() instanceof Statement.ToExplain explain
         && explain.format().equals("text")) {
-      rows.addTextRow("Evaluation: " + (prepared.plan != null ? "tile" : "engine"), context);
+      String evaluation =
+          prepared.plan != null ? "tile" : plan.nodePlan != null ? "node" : "engine";
+      rows.addTextRow("Evaluation: " + evaluation, context);
       shardRequests.forEach(request -> rows.addTextRow("Shards: " + request, context));
     }
     return new Result(rows, answer, context);

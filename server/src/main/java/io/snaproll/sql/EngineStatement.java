@@ -13,6 +13,7 @@ import io.snaproll.sql.error.SqlState;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * A query as the engine has parsed it. Immutable.
@@ -22,6 +23,11 @@ import java.util.Set;
 record EngineStatement(
     String sql, EngineConnection.Description description, List<ResultColumn> columns) {
   private static final int MAX_COLUMN_COUNT = 256;
+
+  /** An escape may spell any word. */
+  private static final Pattern CLOCK_WORD =
+      Pattern.compile(
+          "(?<![a-z])(now|today|tomorrow|yesterday)(?![a-z])|\\\\", Pattern.CASE_INSENSITIVE);
 
   /** The engine defines a function of each name, which reports the caller's session. */
   private static final Set<String> SESSION_KEYWORDS =
@@ -68,8 +74,19 @@ record EngineStatement(
     }
   }
 
+  /**
+   * Returns whether the parser may have replaced a literal such as {@code 'today'} by its value.
+   */
+  boolean hasClockLiteral() {
+    return Lexer.split(sql).getFirst().tokens().stream()
+        .anyMatch(
+            token ->
+                (token.kind() == Token.Kind.STRING || token.kind() == Token.Kind.ENCODED_STRING)
+                    && CLOCK_WORD.matcher(token.text()).find());
+  }
+
   List<ParameterType> listParameterTypes() {
-    return Lists.transform(description.parameterOids(), ParameterType::ofEncoded);
+    return Lists.transform(description.parameterOids(), ParameterType::ofOid);
   }
 
   private static String replaceSessionKeywords(String query) {

@@ -8,6 +8,7 @@ import io.snaproll.schema.ValueText;
 import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
 import io.snaproll.sql.value.EncodedValue;
+import io.snaproll.sql.value.Floats;
 import io.snaproll.sql.value.RowSet;
 import io.snaproll.sql.value.SessionZone;
 import io.snaproll.sql.value.SqlType;
@@ -99,9 +100,11 @@ public final class EventEncoder {
   private void appendValue(SqlType columnType, SqlType type, @Nullable Object value) {
     switch (value) {
       case null -> line.append("null");
-      case String text when type == SqlType.ENCODED ->
+      case String text when type == SqlType.ENCODED || type == SqlType.DOUBLE ->
           appendValue(columnType, SqlType.TEXT, Values.ofText(text));
       case String text -> appendValue(columnType, type, Values.parse(type, text, zone));
+      case Long key when type == SqlType.DOUBLE ->
+          appendValue(columnType, type, Floats.format(key));
       case EncodedValue _ ->
           throw SqlState.INVALID_PARAMETER_VALUE.createError(
               "the value is outside the range of type " + type);

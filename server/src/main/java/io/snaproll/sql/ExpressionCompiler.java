@@ -20,6 +20,7 @@ import io.snaproll.sql.value.SqlType;
 import io.snaproll.sql.value.Times;
 import io.snaproll.sql.value.Values;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -327,7 +328,7 @@ final class ExpressionCompiler {
           frame ->
               start.evaluate(frame) instanceof Long micros
                       && distance.evaluate(frame) instanceof Times.SqlInterval interval
-                  ? Times.addInterval(micros, interval, sign, selectZone(type, frame.zone))
+                  ? Times.addInterval(micros, interval, sign, frame.zone.selectForType(type))
                   : null);
     }
     if (isDate && distance.type().isInteger()) {
@@ -393,7 +394,7 @@ final class ExpressionCompiler {
         .combine(
             compileAs(scale, SqlType.BIGINT),
             SqlType.NUMERIC,
-            (a, b) -> Numbers.round((BigDecimal) a, (Long) b));
+            (a, b) -> Numbers.round((BigDecimal) a, (Long) b, RoundingMode.HALF_UP));
   }
 
   private Term compileTruncation(Call call) {
@@ -406,11 +407,6 @@ final class ExpressionCompiler {
     var _ = Times.truncate(unit, 0, SessionZone.UTC);
     return time.castTo(type)
         .mapInZone(
-            type, (micros, zone) -> Times.truncate(unit, (Long) micros, selectZone(type, zone)));
-  }
-
-  /** The calendar of a TIMESTAMP has no transitions. */
-  private static SessionZone selectZone(SqlType type, SessionZone sessionZone) {
-    return type == SqlType.TIMESTAMPTZ ? sessionZone : SessionZone.UTC;
+            type, (micros, zone) -> Times.truncate(unit, (Long) micros, zone.selectForType(type)));
   }
 }

@@ -1,6 +1,8 @@
 package io.snaproll.sql;
 
 import io.snaproll.access.Caller;
+import io.snaproll.runtime.WorkLimits;
+import io.snaproll.sql.execute.Execution;
 import io.snaproll.sql.value.RowSet;
 import io.snaproll.sql.value.SessionZone;
 import java.util.List;
@@ -36,5 +38,9 @@ final class Frame {
     this.caller = caller;
     this.parameters = parameters;
     timeMicros = TimeUnit.MILLISECONDS.toMicros(timeMillis);
+  }
+
+  Execution createExecution(WorkLimits limits) {
+    return new Execution(new Execution.Arguments(parameters, zone, timeMicros, snapshotId), limits);
   }
 }

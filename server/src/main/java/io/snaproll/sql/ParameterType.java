@@ -33,7 +33,9 @@ public record ParameterType(SqlType type, boolean isArray, int oid) {
       return new ParameterType(SqlType.TEXT, OTHER_TEXT_ARRAY_OIDS.contains(oid), oid);
     }
     for (SqlType type : SqlType.values()) {
-      if (type != SqlType.INTERVAL && (oid == type.oid() || oid == type.arrayOid())) {
+      if (type != SqlType.INTERVAL
+          && type != SqlType.DOUBLE
+          && (oid == type.oid() || oid == type.arrayOid())) {
         return new ParameterType(type, oid == type.arrayOid());
       }
     }
@@ -49,7 +51,7 @@ public record ParameterType(SqlType type, boolean isArray, int oid) {
     return isChar() || VARCHAR_OIDS.contains(oid);
   }
 
-  static ParameterType ofEncoded(int oid) {
+  private static ParameterType ofEncoded(int oid) {
     return new ParameterType(SqlType.ENCODED, false, oid);
   }
 

@@ -216,6 +216,10 @@ public final class Prepared {
     return statement instanceof Statement.Read;
   }
 
+  boolean isExplain() {
+    return findDestination() instanceof Statement.ToExplain;
+  }
+
   public boolean isCopy() {
     return findDestination() instanceof Statement.ToCopy;
   }

@@ -7,15 +7,39 @@ import io.snaproll.runtime.RequestContext;
 import io.snaproll.sql.error.SqlState;
 import io.snaproll.sql.value.RowSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a statement, whose memory is accounted for until {@link #release}. */
 public final class Result {
+  /** Rows of which some may not have been read yet. Owned by the request's executor. */
+  interface Continuation {
+    /** Returns the rows so far. */
+    RowSet getRows();
+
+    boolean isComplete();
+
+    /** Completes on the executor, once there are {@code minRowCount} rows, or all. */
+    CompletableFuture<?> readRows(long minRowCount);
+  }
+
+  private record CompleteRows(RowSet getRows) implements Continuation {
+    @Override
+    public boolean isComplete() {
+      return true;
+    }
+
+    @Override
+    public CompletableFuture<?> readRows(long minRowCount) {
+      return CompletableFuture.completedFuture(this);
+    }
+  }
+
   /** Bounds the buffer of a row, in any format. */
   private static final int MAX_ROW_BYTES = 4 << 20;
 
   private final String command;
-  private final RowSet rows;
+  private final Continuation rows;
   private final List<String> warnings;
   private final @Nullable Answer answer;
   private final @Nullable RequestContext context;
@@ -28,12 +52,16 @@ public final class Result {
   Result(String command, RowSet rows, List<String> warnings) {
     this.warnings = warnings;
     this.command = command;
-    this.rows = rows;
+    this.rows = new CompleteRows(rows);
     answer = null;
     context = null;
   }
 
   Result(RowSet rows, Answer answer, RequestContext context) {
+    this(new CompleteRows(rows), answer, context);
+  }
+
+  Result(Continuation rows, Answer answer, RequestContext context) {
     command = "SELECT";
     warnings = List.of();
     this.rows = rows;
@@ -64,13 +92,28 @@ public final class Result {
     return warnings;
   }
 
+  /** Returns all rows, unless the request was paged. */
   public RowSet rows() {
-    return rows;
+    return rows.getRows();
+  }
+
+  /** Returns whether there are {@code minRowCount} rows, or all. */
+  boolean hasRows(long minRowCount) {
+    return rows.isComplete() || rows.getRows().rowCount() >= minRowCount;
+  }
+
+  CompletableFuture<?> readRows(long minRowCount) {
+    return rows.readRows(minRowCount);
   }
 
   /** Returns what a SELECT has read, which names its snapshot. */
   public Answer answer() {
     return requireNonNull(answer);
+  }
+
+  /** Returns this result, released with {@code parent}, which encloses its own context. */
+  Result withContext(RequestContext parent) {
+    return new Result(rows, answer(), parent);
   }
 
   Result withAnswer(Answer otherAnswer) {

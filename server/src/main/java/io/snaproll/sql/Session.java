@@ -193,13 +193,15 @@ public final class Session {
 
   /**
    * Returns a future that is complete or completes on the executor. {@code parseZone} was the
-   * session's zone when the client prepared the statement.
+   * session's zone when the client prepared the statement. If {@code isPaged}, {@link #readRows}
+   * must precede the use of any row.
    */
   public CompletableFuture<Result> execute(
       Prepared prepared,
       List<@Nullable Object> parameters,
       boolean[] isBinary,
-      SessionZone parseZone) {
+      SessionZone parseZone,
+      boolean isPaged) {
     Statement statement = prepared.statement;
     if (statement != Control.COMMIT
         && statement != Control.ROLLBACK
@@ -220,9 +222,9 @@ public final class Session {
       case Statement.Read read ->
           switch (read.destination()) {
             case Statement.ToClient _, Statement.ToExplain _ ->
-                select(prepared, parameters, isBinary, parseZone);
+                select(prepared, parameters, isBinary, parseZone, isPaged);
             // PostgreSQL analyzes the query of a COPY at each execution.
-            case Statement.ToCopy _ -> select(prepared, parameters, isBinary, getZone());
+            case Statement.ToCopy _ -> select(prepared, parameters, isBinary, getZone(), false);
             case Statement.ToCursor declaration ->
                 declareCursor(declaration, prepared, parameters, parseZone);
             case Statement.ToTable(EventTarget target) ->
@@ -236,7 +238,9 @@ public final class Session {
         yield complete(command);
       }
       case Statement.Fetch fetch ->
-          cursors.getCursor(fetch.cursorName()).fetchRows(fetch, isBinary, getZone());
+          cursors
+              .getCursor(fetch.cursorName())
+              .fetchRows(fetch, isBinary, getZone(), this::readRows);
       case Statement.CloseCursor(String name) -> {
         if (name == null) {
           cursors.closeFrom(0);
@@ -282,6 +286,28 @@ public final class Session {
     List<@Nullable Object[]> rows = new ArrayList<>();
     lines.forEach(line -> rows.add(new Object[] {Values.ofText(line)}));
     return new Result("EXPLAIN", RowSet.of(rows));
+  }
+
+  /**
+   * Returns {@code result} once it has {@code minRowCount} rows, or all. The transaction's pin
+   * keeps their snapshot. A failure ends the result.
+   */
+  public CompletableFuture<Result> readRows(Result result, long minRowCount) {
+    if (result.hasRows(minRowCount)) {
+      return completedFuture(result);
+    }
+    checkNotFailed();
+    SqlRequest request = startStep(getZone());
+    timer = null;
+    return superviseStep(
+            result.readRows(minRowCount).whenCompleteAsync((_, _) -> {}, executor), request.timer())
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                result.release();
+              }
+            })
+        .thenApply(_ -> result);
   }
 
   /** Records that the client was sent an error. */
@@ -394,7 +420,7 @@ public final class Session {
     long sequenceNumber = cursors.reserveNumber(declaration.name());
     List<ResultColumn> columns = prepared.getQueryColumns();
     Function<boolean[], CompletableFuture<Result>> query =
-        formats -> select(prepared, parameters, formats, parseZone);
+        formats -> select(prepared, parameters, formats, parseZone, !declaration.isHeld());
     return query
         .apply(Cursor.createFormats(declaration, columns.size()))
         .thenCompose(
@@ -425,10 +451,10 @@ public final class Session {
   private CompletableFuture<Result> insertQueryRows(
       EventTarget target, Prepared prepared, List<@Nullable Object> values, SessionZone parseZone) {
     checkWritable(Permission.WRITE_EVENTS);
-    if (!settings.getValue(Setting.EXTRA_FLOAT_DIGITS).matches("[1-3]")) {
+    if (!settings.printsExactFloats()) {
       throw SqlException.unsupported("this INSERT with extra_float_digits below 1, which rounds,");
     }
-    return select(prepared, values, new boolean[0], parseZone)
+    return select(prepared, values, new boolean[0], parseZone, false)
         .thenCompose(
             result ->
                 addEvents(
@@ -533,8 +559,9 @@ public final class Session {
       Prepared prepared,
       List<@Nullable Object> parameters,
       boolean[] isBinary,
-      SessionZone literalZone) {
-    SqlRequest request = startStep(literalZone);
+      SessionZone literalZone,
+      boolean isPaged) {
+    SqlRequest request = startStep(literalZone, isPaged);
     timer = null;
     RequestContext context = service.createContext(RequestOwners.selectQueryPool(caller), owner);
     AtomicBoolean isFinished = new AtomicBoolean();
@@ -570,11 +597,22 @@ public final class Session {
   }
 
   private SqlRequest startStep(SessionZone literalZone) {
+    return startStep(literalZone, false);
+  }
+
+  private SqlRequest startStep(SessionZone literalZone, boolean isPaged) {
     stepCount++;
     timer = timer == null ? service.startTimer(caller) : timer;
     timer.resume();
     return new SqlRequest(
-        caller, getReadOptions(), executor, timer, settings, literalZone, writes.size() > 0);
+        caller,
+        getReadOptions(),
+        executor,
+        timer,
+        settings,
+        literalZone,
+        writes.size() > 0,
+        isPaged);
   }
 
   /** Lets statement_timeout and a cancel request end {@code step}. */

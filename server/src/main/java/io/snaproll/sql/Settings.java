@@ -66,6 +66,11 @@ public final class Settings {
     return inertValues.getOrDefault(name, "");
   }
 
+  /** Returns whether a floating-point number has its shortest exact text. */
+  boolean printsExactFloats() {
+    return Integer.parseInt(getValue(Setting.EXTRA_FLOAT_DIGITS)) > 0;
+  }
+
   boolean isReadOnly() {
     return getValue(Setting.READ_ONLY).equals("on");
   }

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
  * @param executor single-threaded; the statement's futures complete on it
  * @param literalZone the session's zone at Parse, in which PostgreSQL reads a statement's literals
  * @param hasUncommittedWrites whether its transaction has written, so that no view may be read
+ * @param isPaged whether the result may lack rows until {@link Result#readRows} is called
  */
 public record SqlRequest(
     Caller caller,
@@ -21,9 +22,10 @@ public record SqlRequest(
     StatementTimer timer,
     Settings settings,
     SessionZone literalZone,
-    boolean hasUncommittedWrites) {
+    boolean hasUncommittedWrites,
+    boolean isPaged) {
   /** Creates a request outside a session, which has the default settings. */
   public SqlRequest(Caller caller, ReadOptions options, Executor executor, StatementTimer timer) {
-    this(caller, options, executor, timer, Settings.DEFAULT, SessionZone.UTC, false);
+    this(caller, options, executor, timer, Settings.DEFAULT, SessionZone.UTC, false, false);
   }
 }

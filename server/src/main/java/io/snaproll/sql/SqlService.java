@@ -20,6 +20,7 @@ import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Lake;
 import io.snaproll.query.coordinate.Answer;
+import io.snaproll.query.coordinate.ScanPool;
 import io.snaproll.query.coordinate.SchemaRetry;
 import io.snaproll.query.coordinate.ServeService;
 import io.snaproll.query.plan.Query;
@@ -45,6 +46,7 @@ import io.snaproll.sql.value.SqlType;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -52,6 +54,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -59,8 +63,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Prepares statements, and answers SELECT through {@link ServeService}, which applies the caller's
- * filter and chooses the snapshot. Parsing runs on threads of its own, and a query other than a
- * tile in an engine, or a large projection as a scan. A future that it returns completes on the
+ * filter and chooses the snapshot. Parsing runs on threads of its own, and a query is a tile, a
+ * {@link NodeExecution} or an {@link EngineExecution}. A future that it returns completes on the
  * caller's single-threaded executor. Thread-safe.
  */
 public final class SqlService {
@@ -73,6 +77,10 @@ public final class SqlService {
   private static final int CACHE_HEAP_DIVISOR = 128;
   private static final int TAGGED_CACHE_HEAP_DIVISOR = 512;
   private static final long EVALUATION_TIMEOUT_MILLIS = 10_000;
+
+  /** With this many groups on the node, a view is read shard by shard. */
+  private static final long MIN_LARGE_GROUP_COUNT = 100_000;
+
   private static final int MAX_TAGGED_SCHEMA_COUNT = 2;
 
   /** An undefined or ambiguous operator, and a parameter of conflicting types. */
@@ -97,6 +105,8 @@ public final class SqlService {
 
   private final SessionZones zones = new SessionZones();
   private final MemoryAccount memory;
+  private final long minLargeGroupCount;
+  private final LongAdder engineRunCount = new LongAdder();
   private final SchemaRetry schemaRetry;
   private final WriteService writeService;
   private final Cache<Schema, PlanCache> taggedPlanCaches =
@@ -109,7 +119,7 @@ public final class SqlService {
 
   /** {@code serveSupplier} throws the refusal while the node cannot answer queries. */
   public SqlService(Cluster cluster, Supplier<ServeService> serveSupplier, WritePath writePath) {
-    this(cluster, serveSupplier, writePath, cluster.memory());
+    this(cluster, serveSupplier, writePath, cluster.memory(), MIN_LARGE_GROUP_COUNT);
   }
 
   /** Sessions reserve from {@code memory}. */
@@ -117,8 +127,10 @@ public final class SqlService {
       Cluster cluster,
       Supplier<ServeService> serveSupplier,
       WritePath writePath,
-      MemoryAccount memory) {
+      MemoryAccount memory,
+      long minLargeGroupCount) {
     this.memory = memory;
+    this.minLargeGroupCount = minLargeGroupCount;
     environment = cluster.environment();
     lake = cluster.lake();
     log = cluster.log();
@@ -245,18 +257,100 @@ public final class SqlService {
                                 context,
                                 snapshotListener),
                         request.executor())
-                : new EngineExecution(
-                        prepared, frame, createReader(request, context, snapshotListener), context)
-                    .start(selectEngines(request.caller()), request, isBinary);
+                : selectBeyondTile(request, prepared, frame, isBinary, context, snapshotListener);
     CompletableFuture<Result> evaluation =
         tile == null
             ? engine.get()
             : tile.exceptionallyCompose(
                 failure -> exceedsTileLimit(failure.getCause()) ? engine.get() : tile);
-    return resumeOn(
-        request.executor(),
-        evaluation.thenComposeAsync(
-            result -> measureStaleness(request, result, context), request.executor()));
+    return evaluation.state() == Future.State.SUCCESS
+        ? evaluation
+        : resumeOn(
+            request.executor(),
+            evaluation.thenComposeAsync(
+                result -> measureStaleness(request, result, context), request.executor()));
+  }
+
+  /** An engine analyzes the query, unless one has before. It runs what the node cannot. */
+  private CompletableFuture<Result> selectBeyondTile(
+      SqlRequest request,
+      Prepared prepared,
+      Frame frame,
+      boolean[] isBinary,
+      RequestContext context,
+      LongConsumer snapshotListener) {
+    ViewReader reader = createReader(request, snapshotListener);
+    Function<EngineExecution.@Nullable NodeRunner, CompletableFuture<Result>> engine =
+        runner ->
+            new EngineExecution(prepared, frame, reader, context, engineRunCount)
+                .start(selectEngines(request.caller()), request, isBinary, runner);
+    if (prepared.isCopy()
+        || !frame.settings.printsExactFloats()
+        || Iterables.any(frame.parameters, EncodedValue.class::isInstance)) {
+      return engine.apply(null);
+    }
+    PlanCache cache = reader.getPlanCache();
+    NodePlan cached = cache.findNodePlan(prepared, frame, context);
+    return cached != null
+        ? runInNode(prepared, cached, frame, request, reader, context, () -> engine.apply(null))
+        : engine.apply(
+            (plan, fallback) -> {
+              cache.addNodePlan(prepared, plan);
+              return runInNode(prepared, plan, frame, request, reader, context, fallback);
+            });
+  }
+
+  /** The engine decides whether an error is PostgreSQL's too, and spills what exceeds the heap. */
+  private static CompletableFuture<Result> runInNode(
+      Prepared prepared,
+      NodePlan plan,
+      Frame frame,
+      SqlRequest request,
+      ViewReader reader,
+      RequestContext context,
+      Supplier<CompletableFuture<Result>> fallback) {
+    RequestContext attempt = context.createChild();
+    CompletableFuture<Result> result =
+        completedFuture(plan)
+            .thenCompose(
+                _ ->
+                    new NodeExecution(plan, frame, request, reader, attempt)
+                        .start(prepared.plan != null))
+            .thenApply(rows -> rows.withContext(context));
+    return result.state() == Future.State.SUCCESS
+        ? result
+        : result.exceptionallyComposeAsync(
+            failure -> {
+              attempt.close();
+              return mayPassInEngine(failure.getCause()) ? fallback.get() : result;
+            },
+            request.executor());
+  }
+
+  private static boolean mayPassInEngine(@Nullable Throwable cause) {
+    return cause instanceof RequestException refusal
+        ? refusal.code() == ErrorCode.UNPROCESSABLE || refusal.code() == ErrorCode.OVERLOADED
+        : cause instanceof SqlException error && error.state() != SqlState.QUERY_CANCELED;
+  }
+
+  /** Returns whether a tile lists a large view in no order, which is quicker shard by shard. */
+  private boolean listsLargeView(SqlRequest request, Pushdown pushdown) {
+    View view = pushdown.relation().view();
+    return !pushdown.shape().isGrouped()
+        && pushdown.shape().orderBy().isEmpty()
+        && request.caller().filter() == null
+        && view.findRowKey() == null
+        && pushdown.conditions().stream()
+            .allMatch(
+                condition ->
+                    request.isPaged()
+                        && !(condition.listsValues()
+                            && condition.dimensionIndex() == view.shardDimensionIndex()))
+        && isLarge(view);
+  }
+
+  private boolean isLarge(View view) {
+    return serveSupplier.get().countGroups(view) >= minLargeGroupCount;
   }
 
   /** Returns a future that is complete or completes on the request's executor. */
@@ -278,6 +372,11 @@ public final class SqlService {
                     engine -> zones.resolveZone(spelling, engine.connectWithAnyViews(), context)));
     var _ = result.whenComplete((_, _) -> context.close());
     return result;
+  }
+
+  /** Returns how often an engine has run a statement over its rows. */
+  public long getEngineRunCount() {
+    return engineRunCount.sum();
   }
 
   WriteService getWriteService() {
@@ -327,9 +426,10 @@ public final class SqlService {
     Plan plan = prepared.plan;
     try {
       return plan == null
-              || prepared.findDestination() instanceof Statement.ToExplain
+              || prepared.isExplain()
               || Iterables.any(frame.parameters, EncodedValue.class::isInstance)
-              || (plan.pushdown() != null && !plan.pushdown().canRun(frame))
+              || (plan.pushdown() != null
+                  && (!plan.pushdown().canRun(frame) || listsLargeView(request, plan.pushdown())))
           ? null
           : selectTile(request, plan, frame, isBinary, context, snapshotListener);
     } catch (SqlException e) {
@@ -426,17 +526,39 @@ public final class SqlService {
             });
   }
 
-  private EngineExecution.Reader createReader(
-      SqlRequest request, RequestContext context, LongConsumer snapshotListener) {
+  private ViewReader createReader(SqlRequest request, LongConsumer snapshotListener) {
     ServeService serve = serveSupplier.get();
-    return new EngineExecution.Reader() {
+    return new ViewReader() {
       @Override
-      public Catalog getCatalog() {
+      public PlanCache getPlanCache() {
         // The catalog shows the granted views, also to a statement that reads none.
         if (request.caller().role() == AccessRole.SELLER && grantLease.isExpired()) {
           throw grantLease.createExpiryError();
         }
-        return getPlanCache(request.options()).getCatalog(request.caller());
+        return SqlService.this.getPlanCache(request.options());
+      }
+
+      @Override
+      public Catalog getCatalog() {
+        return getPlanCache().getCatalog(request.caller());
+      }
+
+      @Override
+      public List<Query> splitByShard(Query export) {
+        BitSet shardIds = export.shardIds(lake.config().shardCount());
+        return export.hasShardLocalRows() && shardIds.cardinality() > 1 && isLarge(export.view())
+            ? shardIds.stream().mapToObj(export::restrictToShard).toList()
+            : List.of(export);
+      }
+
+      @Override
+      public ScanPool getScanPool() {
+        return serve.getScanPool();
+      }
+
+      @Override
+      public int getProcessorCount() {
+        return environment.processorCount();
       }
 
       @Override
@@ -446,7 +568,7 @@ public final class SqlService {
 
       @Override
       public CompletableFuture<Answer> read(
-          List<Query> queries, List<View> allViews, ReadOptions options) {
+          List<Query> queries, List<View> allViews, ReadOptions options, RequestContext context) {
         return serve.readPart(
             queries, allViews, options, request.executor(), context, snapshotListener);
       }
@@ -648,7 +770,7 @@ public final class SqlService {
         });
   }
 
-  private static <T> CompletableFuture<T> resumeOn(Executor executor, CompletableFuture<T> future) {
+  static <T> CompletableFuture<T> resumeOn(Executor executor, CompletableFuture<T> future) {
     return future.isDone() ? future : future.whenCompleteAsync((_, _) -> {}, executor);
   }
 }

@@ -2,6 +2,7 @@ package io.snaproll.sql;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.primitives.Bytes;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.query.execute.ResultRows;
 import io.snaproll.runtime.WorkLimits;
@@ -43,6 +44,13 @@ final class ViewFileWriter implements AutoCloseable {
     this.usage = usage;
     this.substitutes = substitutes;
     output = engine.createViewFile(view);
+  }
+
+  static void checkText(Column dimension, DimensionValue value) {
+    if (Bytes.contains(value.text(), (byte) 0)) {
+      throw SqlState.CHARACTER_NOT_IN_REPERTOIRE.createError(
+          "a value of %s contains U+0000, which only a tile can read".formatted(dimension.name()));
+    }
   }
 
   void writeRows(ResultRows rows, WorkLimits limits) throws IOException {
@@ -99,13 +107,9 @@ final class ViewFileWriter implements AutoCloseable {
     } else if (!dimension.type().isVarchar()) {
       appendLong(dimension.type(), value.number());
     } else {
+      checkText(dimension, value);
       reserveBytes(2 * value.text().length);
       for (byte unit : value.text()) {
-        if (unit == 0) {
-          throw SqlState.CHARACTER_NOT_IN_REPERTOIRE.createError(
-              "a value of %s contains U+0000, which only a tile can read"
-                  .formatted(dimension.name()));
-        }
         if (unit == '\\' || unit == '\t' || unit == '\n' || unit == '\r') {
           buffer[length++] = '\\';
         }
@@ -136,6 +140,6 @@ final class ViewFileWriter implements AutoCloseable {
   }
 
   private void reserveBytes(int byteCount) {
-    buffer = com.google.common.primitives.Bytes.ensureCapacity(buffer, length + byteCount, length);
+    buffer = Bytes.ensureCapacity(buffer, length + byteCount, length);
   }
 }

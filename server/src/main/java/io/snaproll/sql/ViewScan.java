@@ -9,7 +9,6 @@ import io.snaproll.query.format.QueryResult;
 import io.snaproll.query.plan.FilterOperator;
 import io.snaproll.query.plan.Query;
 import io.snaproll.query.plan.QueryBuilder;
-import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.query.plan.ShapeSpec;
 import io.snaproll.rollup.DimensionFilter;
 import io.snaproll.runtime.WorkLimits;
@@ -30,16 +29,17 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of one view that the engine gets for a statement. The engine evaluates every condition
- * again, so the shards need only return a superset: they get the conditions that the statement puts
- * on all references to the view, and combine cells over the dimensions that it does not need. One
- * thread at a time uses it.
+ * The rows of one view that a statement gets. It evaluates every condition again, so the shards
+ * need only return a superset: they get the conditions that the statement puts on all references to
+ * the view, and combine cells over the dimensions that it does not need. One thread at a time uses
+ * it.
  */
 final class ViewScan {
   private final ViewRelation relation;
@@ -53,15 +53,22 @@ final class ViewScan {
   /** For each summed dimension that WHERE reads, a value that satisfies its conditions. */
   private final Map<Integer, DimensionValue> substitutes = new HashMap<>();
 
-  ViewScan(ViewRelation relation, ViewUsage usage, Frame frame, WorkLimits limits) {
+  /** {@code values} returns a condition with the value of its constant in this execution. */
+  ViewScan(
+      ViewRelation relation,
+      ViewUsage usage,
+      UnaryOperator<ColumnCondition> values,
+      Frame frame,
+      WorkLimits limits) {
     this.relation = relation;
     this.usage = usage;
     for (int dimension = 0; dimension < view().dimensions().size(); dimension++) {
-      addAlternatives(dimension, frame, limits);
+      addAlternatives(dimension, values, frame, limits);
     }
   }
 
-  private void addAlternatives(int dimension, Frame frame, WorkLimits limits) {
+  private void addAlternatives(
+      int dimension, UnaryOperator<ColumnCondition> values, Frame frame, WorkLimits limits) {
     List<List<ColumnCondition>> alternatives = usage.listAlternatives(dimension);
     if (alternatives.isEmpty()) {
       alternativesByDimension.put(
@@ -77,7 +84,8 @@ final class ViewScan {
       Set<ColumnCondition> accepted = new HashSet<>();
       for (ColumnCondition condition : conditions) {
         if (DimensionCondition.tryAdd(
-            DimensionCondition.tryConvert(condition, view(), dimension, frame, limits),
+            DimensionCondition.tryConvert(
+                values.apply(condition), view(), dimension, frame, limits),
             converted)) {
           accepted.add(condition);
         }
@@ -94,8 +102,8 @@ final class ViewScan {
     return relation.view();
   }
 
-  /** Returns the export of the rows. Each of {@code builders} applies the caller's filter. */
-  Query buildQuery(Supplier<QueryBuilder> builders, Frame frame, ReadOptions options) {
+  /** Returns the query of the rows. Each of {@code builders} applies the caller's filter. */
+  Query buildQuery(Supplier<QueryBuilder> builders, Frame frame) {
     List<Integer> dimensions =
         new ArrayList<>(IntStream.range(0, view().dimensions().size()).boxed().toList());
     List<Integer> measures =
@@ -128,11 +136,9 @@ final class ViewScan {
     if (dimensions.isEmpty() && measures.isEmpty()) {
       dimensions.add(0); // A result needs a column.
     }
-    return builder
-        .build(
-            new ShapeSpec.Columns(dimensions, measures, List.of(), usage.acceptsCombinedRows()),
-            Long.MAX_VALUE)
-        .toExport(options);
+    return builder.build(
+        new ShapeSpec.Columns(dimensions, measures, List.of(), usage.acceptsCombinedRows()),
+        Long.MAX_VALUE);
   }
 
   /** Adds conditions that admit at least the values that any of {@code filters} admits. */
@@ -204,6 +210,11 @@ final class ViewScan {
             .map(offset -> LongMath.saturatedAdd(value.number(), offset))
             .filter(type::canHold)
             .mapToObj(DimensionValue::ofNumber);
+  }
+
+  /** Follows {@link #buildQuery}. */
+  ViewColumnReader createColumnReader(boolean isTile) {
+    return new ViewColumnReader(relation, usage, substitutes, isTile);
   }
 
   void writeRows(QueryResult result, PostgresEngine engine, WorkLimits limits) throws IOException {

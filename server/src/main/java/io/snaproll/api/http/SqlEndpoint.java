@@ -135,7 +135,11 @@ final class SqlEndpoint {
     for (int i = 0; i < types.size(); i++) {
       JsonNode value = values.get(i);
       ParameterType type = types.get(i);
-      if (!value.isNull() && value.isArray() != type.isArray() && type.type() != SqlType.ENCODED) {
+      boolean isArrayText = type.isArray() && value.isString() && value.asString().startsWith("{");
+      if (!value.isNull()
+          && !isArrayText
+          && value.isArray() != type.isArray()
+          && type.type() != SqlType.ENCODED) {
         throw RequestException.invalid(
             "parameters[%d] must %sbe an array".formatted(i, value.isArray() ? "not " : ""));
       }
@@ -235,7 +239,7 @@ final class SqlEndpoint {
         appendEngineValue(type, text);
       } else if (type.isTemporal()) {
         json.append('"').append(ValueText.format(type.toColumnType(), (Long) value)).append('"');
-      } else if (type == SqlType.TEXT) {
+      } else if (!type.isNumeric() && type != SqlType.BOOLEAN) {
         appendString(Values.format(type, value));
       } else {
         json.append(Values.format(type, value));

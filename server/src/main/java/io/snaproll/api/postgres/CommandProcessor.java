@@ -281,6 +281,7 @@ final class CommandProcessor {
     Portal portal = requireNonNull(objects.getPortal(""));
     run(
         portal,
+        0,
         result -> {
           if (portal.hasColumns()) {
             portal.describe(writer);
@@ -467,11 +468,14 @@ final class CommandProcessor {
     if (portal == null) {
       writer.begin('I').end();
     } else {
-      run(portal, result -> sendRows(portal, result, portal.nextRow(), maxRowCount, () -> {}));
+      run(
+          portal,
+          maxRowCount,
+          result -> sendRows(portal, result, portal.nextRow(), maxRowCount, () -> {}));
     }
   }
 
-  private void run(Portal portal, Consumer<Result> action) {
+  private void run(Portal portal, int maxRowCount, Consumer<Result> action) {
     CopyOptions copyOptions = portal.statement().findCopyInOptions();
     if (copyOptions != null) {
       copyInput = new CopyInput(portal.statement(), Unpooled.buffer(), session.startCopy(), action);
@@ -487,6 +491,7 @@ final class CommandProcessor {
     if (move != null && moved != null && moved.statement().returnsQueryRows()) {
       run(
           moved,
+          move.rowCount(),
           result ->
               action.accept(
                   Result.ofCommand("MOVE " + moved.skipRows(result.rows(), move.rowCount()))));
@@ -499,7 +504,7 @@ final class CommandProcessor {
     }
     long startNanos = System.nanoTime();
     await(
-        portal.execute(session),
+        portal.execute(session, maxRowCount),
         result -> {
           if (isQuery) {
             settings.answerRecorder().accept(System.nanoTime() - startNanos);

@@ -10,18 +10,12 @@ import io.snaproll.sql.value.SqlType;
 import io.snaproll.sql.value.Times;
 import io.snaproll.sql.value.Values;
 import java.nio.ByteBuffer;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the values of a Bind message. Stateless. */
 final class ParameterDecoder {
-  /** Binary dates and timestamps count from this day. */
-  static final long EPOCH_DAY = LocalDate.of(2000, 1, 1).toEpochDay();
-
-  static final long EPOCH_MICROS = EPOCH_DAY * Times.MICROS_PER_DAY;
-
   private ParameterDecoder() {}
 
   /** Reads a length and a value. */
@@ -67,10 +61,11 @@ final class ParameterDecoder {
       case INTEGER -> (long) reader.readInt();
       case BIGINT -> reader.readLong();
       case NUMERIC -> BinaryNumeric.read(reader);
-      case DATE -> Times.add(type, EPOCH_DAY, reader.readInt());
-      case TIMESTAMP, TIMESTAMPTZ -> Times.add(type, EPOCH_MICROS, reader.readLong());
+      case DATE -> Times.add(type, Times.POSTGRES_EPOCH_DAY, reader.readInt());
+      case TIMESTAMP, TIMESTAMPTZ ->
+          Times.add(type, Times.POSTGRES_EPOCH_MICROS, reader.readLong());
       case TEXT -> Values.ofText(reader.readText(reader.getRemainingByteCount()));
-      case INTERVAL, UNKNOWN, ENCODED ->
+      case INTERVAL, DOUBLE, UNKNOWN, ENCODED ->
           throw new IllegalStateException("no binary form of type=" + type);
     };
   }

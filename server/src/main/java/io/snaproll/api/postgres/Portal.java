@@ -13,9 +13,11 @@ import io.snaproll.sql.ResultColumn;
 import io.snaproll.sql.Session;
 import io.snaproll.sql.engine.EngineConnection;
 import io.snaproll.sql.error.SqlState;
+import io.snaproll.sql.value.Floats;
 import io.snaproll.sql.value.RowSet;
 import io.snaproll.sql.value.SessionZone;
 import io.snaproll.sql.value.SqlType;
+import io.snaproll.sql.value.Times;
 import io.snaproll.sql.value.Values;
 import java.math.BigDecimal;
 import java.util.List;
@@ -79,8 +81,16 @@ final class Portal {
     describe(columns, isBinary, writer);
   }
 
-  /** Executes the statement unless an earlier call has. */
-  CompletableFuture<Result> execute(Session session) {
+  /**
+   * Executes the statement unless an earlier call has. The result has more than {@code rowCount}
+   * rows that are not yet sent, or all its rows. A {@code rowCount} of 0 stands for all.
+   */
+  CompletableFuture<Result> execute(Session session, int rowCount) {
+    long minRowCount = rowCount > 0 ? nextRow + 1L + rowCount : Long.MAX_VALUE;
+    return start(session, rowCount > 0).thenCompose(rows -> session.readRows(rows, minRowCount));
+  }
+
+  private CompletableFuture<Result> start(Session session, boolean isPaged) {
     if (result != null) {
       return completedFuture(result);
     }
@@ -93,7 +103,9 @@ final class Portal {
           "the portal's parameters were bound in TimeZone=%s, and the session now has TimeZone=%s; bind them again"
               .formatted(bindZone.name(), zone.name()));
     }
-    return session.execute(statement, parameters, isBinary, parseZone).thenApply(this::keepResult);
+    return session
+        .execute(statement, parameters, isBinary, parseZone, isPaged)
+        .thenApply(this::keepResult);
   }
 
   boolean isPendingSelect() {
@@ -182,7 +194,7 @@ final class Portal {
 
   private void writeLong(long value, SqlType type, boolean isBinary, MessageWriter writer) {
     if (!isBinary) {
-      if (!type.isTemporal()) {
+      if (type.isNumeric()) {
         writer.writeIntegerField(value);
       } else if (type == SqlType.DATE) {
         writer.writeDateField(value);
@@ -196,9 +208,10 @@ final class Portal {
       case SMALLINT -> writer.writeInt(Short.BYTES).writeShort((int) value);
       case INTEGER -> writer.writeInt(Integer.BYTES).writeInt((int) value);
       case DATE ->
-          writer.writeInt(Integer.BYTES).writeInt((int) (value - ParameterDecoder.EPOCH_DAY));
+          writer.writeInt(Integer.BYTES).writeInt((int) (value - Times.POSTGRES_EPOCH_DAY));
       case TIMESTAMP, TIMESTAMPTZ ->
-          writer.writeInt(Long.BYTES).writeLong(value - ParameterDecoder.EPOCH_MICROS);
+          writer.writeInt(Long.BYTES).writeLong(value - Times.POSTGRES_EPOCH_MICROS);
+      case DOUBLE -> writer.writeInt(Long.BYTES).writeLong(Floats.toBits(value));
       default -> writer.writeInt(Long.BYTES).writeLong(value);
     }
   }

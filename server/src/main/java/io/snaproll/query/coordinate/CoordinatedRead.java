@@ -422,7 +422,8 @@ final class CoordinatedRead {
     var _ =
         context
             .scanPool()
-            .run(
+            .runPart(
+                queries,
                 rowCount > MAX_INLINE_MERGE_ROW_COUNT,
                 readContext,
                 limits -> merge(attempt, limits))

@@ -198,7 +198,11 @@ final class LocalReader {
       RequestContext context) {
     RequestContext attempt = context.createChild();
     return scanPool
-        .run(true, attempt, limits -> execute(parts, sets, null, snapshotId, limits))
+        .runPart(
+            Lists.transform(parts, QueryPart::query),
+            true,
+            attempt,
+            limits -> execute(parts, sets, null, snapshotId, limits))
         .exceptionallyCompose(
             failure -> {
               attempt.close();

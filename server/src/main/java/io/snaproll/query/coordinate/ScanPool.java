@@ -88,8 +88,17 @@ public final class ScanPool {
                     : CompletableFuture.failedFuture(failure));
   }
 
+  /** Like {@link #run}. The shards of an export are short scans each, but a long one together. */
+  <T> CompletableFuture<T> runPart(
+      List<Query> queries, boolean isScan, RequestContext context, Function<WorkLimits, T> work) {
+    return isScan && queries.size() == 1 && queries.getFirst().isRestrictedToShard()
+        ? runLongScan(context, work)
+        : run(isScan, context, work);
+  }
+
   /** Runs {@code work} once, on a background thread. */
-  <T> CompletableFuture<T> runLongScan(RequestContext context, Function<WorkLimits, T> work) {
+  public <T> CompletableFuture<T> runLongScan(
+      RequestContext context, Function<WorkLimits, T> work) {
     return (context.getPool() == MemoryPool.SELLER_QUERIES ? longSellerScans : longScans)
         .submit(
             context,

@@ -1,5 +1,7 @@
 package io.snaproll.query.plan;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.DimensionFilter;
 import io.snaproll.rollup.SeriesFilter;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * A validated query and the plan that follows from it, for HTTP, SQL and remote reads. Immutable.
  */
 public final class Query {
+  private static final int ALL_SHARDS = -1;
+
   private final View view;
   private final @Nullable DimensionFilter[] filters;
   private final TimeRanges timeRanges;
@@ -25,6 +29,10 @@ public final class Query {
   private final ReadOptions options;
   private final QueryKey cacheKey;
   private final KeyPartition partition;
+
+  /** Is {@link #ALL_SHARDS} unless it is a part of an export. */
+  private final int onlyShardId;
+
   private final Grant requiredGrant;
 
   Query(
@@ -42,13 +50,15 @@ public final class Query {
     this.requiredGrant = requiredGrant;
     cacheKey = new QueryKey(shape, filters, limit, false);
     partition = KeyPartition.WHOLE;
+    onlyShardId = ALL_SHARDS;
     int timeIndex = view.timeDimensionIndex();
     timeRanges = TimeRanges.of(timeIndex < 0 ? null : filters[timeIndex]);
     byTime = shape.layout().timeType() != null;
     readsTotals = canReadTotals();
   }
 
-  private Query(Query source, KeyPartition partition, QueryKey cacheKey) {
+  private Query(Query source, KeyPartition partition, int onlyShardId, QueryKey cacheKey) {
+    this.onlyShardId = onlyShardId;
     this.partition = partition;
     this.cacheKey = cacheKey;
     view = source.view;
@@ -66,7 +76,19 @@ public final class Query {
    * Returns this export for the rows of {@code newPartition} alone, which its text does not show.
    */
   public Query restrictTo(KeyPartition newPartition) {
-    return newPartition.equals(partition) ? this : new Query(this, newPartition, cacheKey);
+    return newPartition.equals(partition)
+        ? this
+        : new Query(this, newPartition, onlyShardId, cacheKey);
+  }
+
+  /** Returns this export, which {@link #hasShardLocalRows}, for the rows of one shard alone. */
+  public Query restrictToShard(int shardId) {
+    checkState(options.csv() && hasShardLocalRows(), "the rows of %s span shards", view);
+    return new Query(this, partition, shardId, cacheKey);
+  }
+
+  public boolean isRestrictedToShard() {
+    return onlyShardId != ALL_SHARDS;
   }
 
   public KeyPartition partition() {
@@ -98,7 +120,7 @@ public final class Query {
 
   /** Returns this query for a caller that reads {@code QueryResult.getRows} instead of JSON. */
   public Query keepRows() {
-    return new Query(this, partition, new QueryKey(shape, filters, limit, true));
+    return new Query(this, partition, onlyShardId, new QueryKey(shape, filters, limit, true));
   }
 
   /** Returns this query as an export, which has no row limit, at the snapshot of {@code read}. */
@@ -162,6 +184,10 @@ public final class Query {
     if (hashes != null) {
       shardIds.clear(0, DimensionValue.computeShardId(hashes.firstHash(), shardCount));
       shardIds.clear(DimensionValue.computeShardId(hashes.lastHash(), shardCount) + 1, shardCount);
+    }
+    if (isRestrictedToShard()) {
+      shardIds.clear(0, onlyShardId);
+      shardIds.clear(onlyShardId + 1, shardCount);
     }
     return shardIds;
   }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param column a VAR
  * @param operator IN for one value, EQUALS_ANY, a comparison, IS_NULL, or NOT for IS NOT NULL
+ * @param constant the other operand, if there is one
  * @param typeOid the type of the constant, or 0 if there is none
  * @param value the engine's text of the constant
  * @param isPartial whether a NULL constant stands for an expression that is not constant
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record ColumnCondition(
     QueryTree column,
     Operator operator,
+    QueryTree constant,
     int typeOid,
     @Nullable String value,
     boolean isPartial,
@@ -52,6 +54,7 @@ public record ColumnCondition(
       return new ColumnCondition(
           node.get("arg"),
           node.getInt("nulltesttype") == 0 ? Operator.IS_NULL : Operator.NOT,
+          QueryTree.ABSENT,
           0,
           null,
           false,
@@ -77,12 +80,7 @@ public record ColumnCondition(
         String sql = completeSql == null ? formatter.tryFormatPartially(constant) : completeSql;
         if (sql != null) {
           return create(
-              column,
-              operators.get(i),
-              constant.getTypeOid(),
-              sql,
-              completeSql == null,
-              ignoresPadding);
+              column, operators.get(i), constant, sql, completeSql == null, ignoresPadding);
         }
       }
     }
@@ -101,9 +99,7 @@ public record ColumnCondition(
       return null;
     }
     String sql = formatter.tryFormat(constant);
-    return sql == null
-        ? null
-        : create(sides.getFirst(), Operator.IN, constant.getTypeOid(), sql, false, false);
+    return sql == null ? null : create(sides.getFirst(), Operator.IN, constant, sql, false, false);
   }
 
   /** Returns the two operands of an equality without their exact casts, or else none. */
@@ -117,18 +113,26 @@ public record ColumnCondition(
   private static ColumnCondition create(
       QueryTree column,
       Operator operator,
-      int typeOid,
+      QueryTree constant,
       String sql,
       boolean isPartial,
       boolean ignoresPadding) {
+    int typeOid = constant.getTypeOid();
     return switch (typeOid) {
       case CHAR_OID ->
           new ColumnCondition(
-              column, operator, TEXT_OID, sql + "::text", isPartial, ignoresPadding);
+              column, operator, constant, TEXT_OID, sql + "::text", isPartial, ignoresPadding);
       case CHAR_ARRAY_OID ->
           new ColumnCondition(
-              column, operator, TEXT_ARRAY_OID, sql + "::text[]", isPartial, ignoresPadding);
-      default -> new ColumnCondition(column, operator, typeOid, sql, isPartial, ignoresPadding);
+              column,
+              operator,
+              constant,
+              TEXT_ARRAY_OID,
+              sql + "::text[]",
+              isPartial,
+              ignoresPadding);
+      default ->
+          new ColumnCondition(column, operator, constant, typeOid, sql, isPartial, ignoresPadding);
     };
   }
 
@@ -152,8 +156,14 @@ public record ColumnCondition(
 
   /** Returns the condition with its constant's value, or null if that is not known. */
   @Nullable ColumnCondition tryAssignValue(@Nullable String text) {
-    return isPartial && text == null
-        ? null
-        : new ColumnCondition(column, operator, typeOid, text, false, ignoresPadding);
+    return isPartial && text == null ? null : withValue(text);
+  }
+
+  public ColumnCondition withValue(@Nullable String text) {
+    return new ColumnCondition(column, operator, constant, typeOid, text, false, ignoresPadding);
+  }
+
+  public boolean hasArray() {
+    return operator == Operator.EQUALS_ANY;
   }
 }

@@ -18,6 +18,7 @@ public final class EngineCatalog {
   private final Map<Integer, View> viewsByOid = new HashMap<>();
   private final Map<Integer, String> operatorNamesByOid = new HashMap<>();
   private final Map<Integer, String> immutableFunctionNamesByOid = new HashMap<>();
+  private final Map<Integer, String> stableFunctionNamesByOid = new HashMap<>();
   private final Map<Integer, String> volatileFunctionNamesByOid = new HashMap<>();
 
   private EngineCatalog() {}
@@ -50,6 +51,7 @@ public final class EngineCatalog {
         case "view" -> catalog.viewsByOid.put(oid, viewsByName.apply(name));
         case "operator" -> catalog.operatorNamesByOid.put(oid, name);
         case "i" -> catalog.immutableFunctionNamesByOid.put(oid, name);
+        case "s" -> catalog.stableFunctionNamesByOid.put(oid, name);
         case "v" -> catalog.volatileFunctionNamesByOid.put(oid, name);
         default -> {}
       }
@@ -67,12 +69,12 @@ public final class EngineCatalog {
   }
 
   /** Returns the view that a range table entry reads, or null. */
-  @Nullable View findView(QueryTree relation) {
+  public @Nullable View findView(QueryTree relation) {
     return viewsByOid.get(relation.getInt("relid"));
   }
 
   /** Returns the empty string if {@code node} applies no operator. */
-  String getOperatorName(QueryTree node) {
+  public String getOperatorName(QueryTree node) {
     return operatorNamesByOid.getOrDefault(node.getInt("opno"), "");
   }
 
@@ -81,8 +83,15 @@ public final class EngineCatalog {
     return immutableFunctionNamesByOid.get(call.getInt(call.has("funcid") ? "funcid" : "opfuncid"));
   }
 
+  /** Returns the empty string for a call of a volatile function. */
+  public String getFunctionName(QueryTree call) {
+    int oid = call.getInt("funcid");
+    return immutableFunctionNamesByOid.getOrDefault(
+        oid, stableFunctionNamesByOid.getOrDefault(oid, ""));
+  }
+
   /** Returns the name of an aggregate or a window function, or else the empty string. */
-  String getAggregateName(QueryTree call) {
+  public String getAggregateName(QueryTree call) {
     return immutableFunctionNamesByOid.getOrDefault(
         call.getInt(call.is("AGGREF") ? "aggfnoid" : "winfnoid"), "");
   }

@@ -167,38 +167,38 @@ public final class QueryTree {
     }
   }
 
-  String tag() {
+  public String tag() {
     return tag;
   }
 
-  boolean is(String expectedTag) {
+  public boolean is(String expectedTag) {
     return tag.equals(expectedTag);
   }
 
-  QueryTree get(String field) {
+  public QueryTree get(String field) {
     return fields.getOrDefault(":" + field, ABSENT);
   }
 
-  boolean has(String field) {
+  public boolean has(String field) {
     return !get(field).is(ABSENT.tag);
   }
 
   /** Returns -1 for an absent field. */
-  int getInt(String field) {
+  public int getInt(String field) {
     return has(field) ? (int) Long.parseLong(get(field).tag) : -1;
   }
 
-  List<QueryTree> getList(String field) {
+  public List<QueryTree> getList(String field) {
     return get(field).children;
   }
 
   /** Returns the elements of a list, or the values of all fields and the bytes of a constant. */
-  List<QueryTree> children() {
+  public List<QueryTree> children() {
     return children;
   }
 
   /** Returns the type of an expression, or -1 if its node does not state one. */
-  int getTypeOid() {
+  public int getTypeOid() {
     return TYPE_FIELDS.stream().filter(this::has).mapToInt(this::getInt).findFirst().orElse(-1);
   }
 
@@ -240,7 +240,7 @@ public final class QueryTree {
   /**
    * Returns null unless this is a literal of text, whose bytes follow a header if it has a type.
    */
-  @Nullable String findLiteralText() {
+  public @Nullable String findLiteralText() {
     boolean isUntyped = getTypeOid() == UNKNOWN_OID;
     if (!has("constvalue") || !(isUntyped || isText())) {
       return null;
@@ -255,14 +255,14 @@ public final class QueryTree {
   }
 
   /** Returns the bytes of a CONST other than NULL, which follow their count in brackets. */
-  List<Integer> listLiteralBytes() {
+  public List<Integer> listLiteralBytes() {
     return children.subList(children.indexOf(get("constvalue")) + 2, children.size() - 1).stream()
         .map(atom -> Integer.valueOf(atom.tag))
         .toList();
   }
 
   /** Returns the operands of the outermost ANDs of a condition, which may be absent. */
-  List<QueryTree> listConjuncts() {
+  public List<QueryTree> listConjuncts() {
     return is("BOOLEXPR") && get("boolop").is("and")
         ? getList("args").stream().flatMap(operand -> operand.listConjuncts().stream()).toList()
         : fields.isEmpty() ? List.of() : List.of(this);
@@ -339,7 +339,7 @@ public final class QueryTree {
         : isOuterJoin() && filtersInput(relationNumber);
   }
 
-  boolean isOuterJoin() {
+  public boolean isOuterJoin() {
     return getInt("jointype") >= LEFT_JOIN;
   }
 
@@ -353,7 +353,7 @@ public final class QueryTree {
   }
 
   /** Returns equal hashes for expressions that differ only in their position in the SQL. */
-  HashCode hashStructure() {
+  public HashCode hashStructure() {
     List<QueryTree> locations = LOCATION_FIELDS.stream().filter(this::has).map(this::get).toList();
     Hasher hasher = Hashing.murmur3_128().newHasher().putUnencodedChars(tag);
     children.stream()
@@ -363,7 +363,7 @@ public final class QueryTree {
   }
 
   /** Returns the VARs that refer to this level or an enclosing one, with their distance from it. */
-  Map<QueryTree, Integer> findFreeColumns() {
+  public Map<QueryTree, Integer> findFreeColumns() {
     Map<QueryTree, Integer> levelsByColumn = new HashMap<>();
     collectFreeColumns(0, levelsByColumn);
     return levelsByColumn;
@@ -386,10 +386,29 @@ public final class QueryTree {
   }
 
   /** Returns this node and those below it that have {@code expectedTag}. */
-  List<QueryTree> findAll(String expectedTag) {
+  public List<QueryTree> findAll(String expectedTag) {
     List<QueryTree> matches = new ArrayList<>();
     collectMatches(expectedTag, matches);
     return matches;
+  }
+
+  /** As {@link #findAll}, outside subqueries and outside the matches themselves. */
+  public List<QueryTree> findAtLevel(String expectedTag) {
+    if (is(expectedTag) && !fields.isEmpty()) {
+      return List.of(this);
+    }
+    return is("QUERY")
+        ? List.of()
+        : children.stream().flatMap(child -> child.findAtLevel(expectedTag).stream()).toList();
+  }
+
+  /** Counts the nodes that have fields, and each 8 bytes of a constant. */
+  public long countNodes() {
+    long count = fields.isEmpty() ? 0 : 1 + (children.size() - fields.size()) / Long.BYTES;
+    for (QueryTree child : children) {
+      count += child.countNodes();
+    }
+    return count;
   }
 
   private void collectMatches(String expectedTag, List<QueryTree> matches) {

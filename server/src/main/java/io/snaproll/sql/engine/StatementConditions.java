@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.snaproll.runtime.WorkLimits;
+import io.snaproll.schema.View;
 import io.snaproll.sql.error.SqlException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -33,6 +36,8 @@ public final class StatementConditions {
 
   /** The constants that may name a unit, other than literals. */
   private final Map<QueryTree, @Nullable String> textsByNode = new HashMap<>();
+
+  private boolean hasUnknownConstant;
 
   private StatementConditions(QueryTree statement) {
     scopes = new QueryScopes(statement);
@@ -59,7 +64,8 @@ public final class StatementConditions {
           }
           return sql == null;
         });
-    queryValues(connection, binding, sqlByNode, limits)
+    result
+        .queryValues(connection, binding, sqlByNode, limits)
         .forEach((node, value) -> result.truthsByNode.put(node, "t".equals(value)));
     List<QueryTree> filters = new ArrayList<>();
     result.visitOperands(statement, limits, filters::add);
@@ -79,16 +85,42 @@ public final class StatementConditions {
           sqlByNode.put(node, condition.value());
         }
       }
-      queryValues(connection, binding, sqlByNode, limits)
+      result
+          .queryValues(connection, binding, sqlByNode, limits)
           .forEach(
               (node, value) ->
                   result.conditionsByNode.compute(
                       node, (_, _) -> requireNonNull(unevaluated.get(node)).tryAssignValue(value)));
+      result.hasUnknownConstant |=
+          !result.conditionsByNode.keySet().containsAll(unevaluated.keySet());
     }
     result.textsByNode.putAll(
-        queryValues(
+        result.queryValues(
             connection, binding, result.formatTexts(statement, catalog, formatter), limits));
     return result;
+  }
+
+  /** Returns the constants whose values are known, other than those of conditions. */
+  public Set<QueryTree> listEvaluatedNodes() {
+    return Sets.union(truthsByNode.keySet(), textsByNode.keySet());
+  }
+
+  public List<ColumnCondition> listConditions() {
+    return List.copyOf(conditionsByNode.values());
+  }
+
+  /** Returns whether other parameters might give a constant or a condition that these do not. */
+  public boolean hasUnknownConstant() {
+    return hasUnknownConstant;
+  }
+
+  /** Returns whether the check of units is likely to need the value of {@code condition}. */
+  public boolean mayNameUnit(ColumnCondition condition, EngineCatalog catalog) {
+    QueryScopes.Source source = scopes.findUngroupedSource(condition.column());
+    View view = source == null ? null : catalog.findView(source.relation().getEntry());
+    return (source == null || view == null)
+        ? condition.column().isText()
+        : source.index() == view.unitDimensionIndex();
   }
 
   /** Returns the SQL of the constant texts in convert_unit and in the remaining comparisons. */
@@ -222,7 +254,7 @@ public final class StatementConditions {
   }
 
   /** Returns the text of the first {@link #MAX_CONSTANT_COUNT} expressions' values. */
-  private static Map<QueryTree, @Nullable String> queryValues(
+  private Map<QueryTree, @Nullable String> queryValues(
       EngineConnection connection,
       EngineConnection.Binding binding,
       Map<QueryTree, String> sqlByNode,
@@ -250,6 +282,7 @@ public final class StatementConditions {
       if (!e.isDataException()) {
         throw e;
       }
+      hasUnknownConstant = true;
     }
     return valuesByNode;
   }

@@ -96,11 +96,11 @@ public final class Numbers {
     return number.abs().movePointLeft(findFirstGroupExponent(number)).intValue();
   }
 
-  public static BigDecimal round(BigDecimal number, long scale) {
+  public static BigDecimal round(BigDecimal number, long scale, RoundingMode mode) {
     if (scale < -MAX_DIGIT_COUNT || scale > MAX_DIGIT_COUNT) {
       throw SqlState.NUMERIC_VALUE_OUT_OF_RANGE.createError(
           "ROUND takes at most %d digits, not %d".formatted(MAX_DIGIT_COUNT, scale));
     }
-    return checkRange(number.setScale((int) scale, RoundingMode.HALF_UP));
+    return checkRange(number.setScale((int) scale, mode));
   }
 }

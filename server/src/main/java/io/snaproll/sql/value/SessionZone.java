@@ -49,6 +49,11 @@ public final class SessionZone {
     return name;
   }
 
+  /** Returns the zone of a type's calendar; that of a TIMESTAMP has no transitions. */
+  public SessionZone selectForType(SqlType type) {
+    return type == SqlType.TIMESTAMPTZ ? this : UTC;
+  }
+
   public boolean isUtc() {
     return isUtc;
   }

@@ -21,6 +21,8 @@ public enum SqlType {
   TIMESTAMPTZ("timestamp with time zone", 1_184, 1_185, 8),
   /** A {@link Times.SqlInterval}, which can only be added to a time or subtracted from it. */
   INTERVAL("interval", 1_186, 1_187, 16),
+  /** A Long, which is a key of {@link Floats}. A parameter of this type stays ENCODED. */
+  DOUBLE("double precision", 701, 1_022, 8),
   /** A quoted literal, NULL or a parameter, whose type follows from its context. */
   UNKNOWN("unknown", 705, 0, -2),
   /** Any type whose values only the engine decodes. */
@@ -73,6 +75,7 @@ public enum SqlType {
   public String getInternalName() {
     return switch (this) {
       case BOOLEAN -> "bool";
+      case DOUBLE -> "float8";
       case SMALLINT, INTEGER, BIGINT -> "int" + binaryLength;
       default -> Ascii.toLowerCase(name());
     };

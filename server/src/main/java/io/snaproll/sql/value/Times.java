@@ -20,6 +20,11 @@ import java.util.regex.Pattern;
 public final class Times {
   public static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
 
+  /** PostgreSQL's binary dates and timestamps count from this day. */
+  public static final long POSTGRES_EPOCH_DAY = LocalDate.of(2000, 1, 1).toEpochDay();
+
+  public static final long POSTGRES_EPOCH_MICROS = POSTGRES_EPOCH_DAY * MICROS_PER_DAY;
+
   private static final long MICROS_PER_SECOND = TimeUnit.SECONDS.toMicros(1);
   private static final long MIN_DAY = LocalDate.of(1, 1, 1).toEpochDay();
   private static final long MAX_DAY = LocalDate.of(9999, 12, 31).toEpochDay();

@@ -58,7 +58,7 @@ public final class Values {
 
   public static Object parse(SqlType type, String text, SessionZone zone) {
     return switch (type) {
-      case ENCODED -> EncodedValue.ofText(text);
+      case ENCODED, DOUBLE -> EncodedValue.ofText(text);
       case TEXT, UNKNOWN -> ofText(text);
       case BOOLEAN -> parseBoolean(SPACE.trimFrom(text));
       case SMALLINT, INTEGER, BIGINT -> parseInteger(type, SPACE.trimFrom(text));
@@ -78,6 +78,7 @@ public final class Values {
       case DimensionValue text -> new String(text.text(), UTF_8);
       case BigDecimal number -> number.toPlainString();
       case Long time when type.isTemporal() -> Times.format(type, time, zone);
+      case Long key when type == SqlType.DOUBLE -> Floats.format(key);
       default -> value.toString();
     };
   }

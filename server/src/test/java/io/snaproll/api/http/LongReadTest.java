@@ -96,10 +96,11 @@ class LongReadTest {
     Prepared statement = runWithExpiries(session.prepare(SQL, List.of())).getFirst();
 
     Result result =
-        runWithExpiries(session.execute(statement, List.of(), new boolean[0], session.getZone()));
+        runWithExpiries(
+            session.execute(statement, List.of(), new boolean[0], session.getZone(), false));
 
     assertThat(List.of(result.rows().getValue(0, 0), result.rows().getValue(0, 1)))
-        .containsExactly("1", "3");
+        .containsExactly(1L, 3L);
   }
 
   /** The small memory account makes the export read partitions. */
@@ -157,7 +158,11 @@ class LongReadTest {
               .thenCompose(
                   prepared ->
                       session.execute(
-                          prepared.getFirst(), List.of(), new boolean[0], session.getZone()));
+                          prepared.getFirst(),
+                          List.of(),
+                          new boolean[0],
+                          session.getZone(),
+                          false));
       runTasksUntil(result::isDone);
       result.get().release();
     }

@@ -330,11 +330,18 @@ final class RandomStatement {
   /** 0 leaves a parameter's type to the server. */
   final List<Integer> parameterOids = new ArrayList<>();
 
+  private final List<List<String>> parameterTemplates = new ArrayList<>();
   private final SplittableRandom random;
 
   RandomStatement(SplittableRandom random, String rule) {
     this.random = random;
     sql = expandRule(rule);
+  }
+
+  /** Gives the parameters other values. */
+  void drawParameters() {
+    parameters.clear();
+    parameterTemplates.forEach(templates -> parameters.add(expandTemplate(pickElement(templates))));
   }
 
   private String expandRule(String rule) {
@@ -354,7 +361,14 @@ final class RandomStatement {
           addParameter(
               List.of("<day>", "<day> 10:00:00", "<day> 03:00+05", "infinity", "20270127"),
               List.of(0, 0, 0, 1_082, 1_114, 1_184));
-      default -> expandTemplate(pickElement(RULES.get(rule).split("\n")));
+      case "day_parameter" -> addParameter(List.of("<day>"), List.of(1_082));
+      case "count_parameter" -> addParameter(List.of("<digit>"), List.of(23));
+      case "currency_parameter" -> addParameter(List.of("EUR", "JPY", "USD"), List.of(0, 1_043));
+      case "currencies_parameter" ->
+          addParameter(List.of("{EUR,USD}", "{JPY,NULL}", "{}"), List.of(0, 1_009));
+      default ->
+          expandTemplate(
+              pickElement(RULES.getOrDefault(rule, RandomReport.RULES.get(rule)).split("\n")));
     };
   }
 
@@ -365,6 +379,7 @@ final class RandomStatement {
   }
 
   private String addParameter(List<String> templates, List<Integer> oids) {
+    parameterTemplates.add(templates);
     parameters.add(expandTemplate(pickElement(templates)));
     parameterOids.add(pickElement(oids));
     return "$" + parameters.size();

@@ -133,7 +133,17 @@ final class SqlNode implements AutoCloseable {
   }
 
   int listenWithLimits(MemoryAccount memory, Duration timeout) throws IOException {
-    SqlService sql = new SqlService(getCluster(), node.getNode()::getServe, null, memory);
+    return listenWithService(
+        new SqlService(getCluster(), node.getNode()::getServe, null, memory, Long.MAX_VALUE),
+        timeout);
+  }
+
+  /** Returns a service for which every view is large, and so is read shard by shard. */
+  SqlService createShardedService() {
+    return new SqlService(getCluster(), node.getNode()::getServe, null, getCluster().memory(), 0);
+  }
+
+  int listenWithService(SqlService sql, Duration timeout) throws IOException {
     return PostgresListener.start(
         server, sql, router.getRequestMetrics(), createAddress(), null, null, timeout);
   }

@@ -259,6 +259,7 @@ class SqlWriteTest {
       CopyIn copy = getCopyManager(actual).copyIn("COPY items FROM STDIN " + options);
       copy.writeToCopy(output.toByteArray(), 0, output.size());
       assertThat(copy.endCopy()).isEqualTo(9_000);
+      node.node.waitUntilVisible(node.getCluster().log().getState().getLatest().id());
       assertThat(readStored(actual)).isEqualTo(readStored(expected));
     }
   }
