@@ -348,7 +348,7 @@ public final class Schema {
     return new CompiledViews(
         all,
         Maps.uniqueIndex(named, View::name),
-        named.stream().filter(view -> !view.name().endsWith(CurrentRows.DAYS_SUFFIX)).toList(),
+        named.stream().filter(View::isListed).toList(),
         named.stream().filter(view -> getGrant(view) != Grant.NONE).toList(),
         byTableId.build());
   }

@@ -245,6 +245,11 @@ public final class View {
     return tableName + CurrentRows.DAYS_SUFFIX;
   }
 
+  /** Returns false for the day digests of current rows, which are no concern of a user. */
+  public boolean isListed() {
+    return !name.endsWith(CurrentRows.DAYS_SUFFIX);
+  }
+
   /** Returns null unless the view has the current rows of the table of its name. */
   public @Nullable RowKey findRowKey() {
     return layout.rowKey();

@@ -184,7 +184,12 @@ class CurrentRowsTest {
           {'id':2,'version':1,'seller_id':7,'price':-2.50,'tag':'nörd'}
           """);
       client.sendWithRetries("PUT", "/v1/tags/before", "{}").requireStatus(201);
-      changeSchema(client, "ALTER TABLE notes ADD COLUMN extra INTEGER");
+      Path changeFile =
+          Files.writeString(directory.resolve("add.sql"), "ALTER TABLE notes ADD COLUMN extra INT");
+      Launcher.Result change =
+          Launcher.runCommand("schema", "--url", client.getUrl(), "--apply", changeFile);
+      assertThat(change.exitCode()).as(change.getOutput()).isZero();
+      assertThat(change.getOutput()).contains("notes").doesNotContain("$days");
       waitUntilReadable(client, "notes?extra.is_null=true");
       iceberg.waitUntilPublished(
           commitNotes(client, "{'id':3,'version':1,'seller_id':8,'due':'2027-01-05','extra':4}\n"));

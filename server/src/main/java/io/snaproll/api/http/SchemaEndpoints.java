@@ -351,7 +351,7 @@ final class SchemaEndpoints {
       }
     }
     for (View view : schema.views()) {
-      if (schema.isReplacement(view.id())) {
+      if (schema.isReplacement(view.id()) && view.isListed()) {
         viewsByName.put(
             view.name(), describeView(view.name(), backfills.get(view.id()), view, false, null));
       }

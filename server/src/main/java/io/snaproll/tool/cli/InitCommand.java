@@ -35,7 +35,7 @@ final class InitCommand extends BaseCommand {
         .formatted(
             lake.store().locate(""),
             lake.schema().tables(),
-            lake.schema().views(),
+            lake.schema().namedViews(),
             lake.schema().sellerViews());
   }
 }
