@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * get ahead of the durable change log. One thread at a time uses it; another may run {@link
  * #writeSealedOverlay} meanwhile.
  */
-final class BucketEntries {
+final class BucketEntries implements RowScan.Source {
   private final KeyIndex index;
   private long diskReadCount;
   private Overlay overlay = new Overlay();
@@ -76,7 +76,8 @@ final class BucketEntries {
   }
 
   /** The scan omits later puts. No overlay may be sealed before {@link #closeScan}. */
-  IndexScan openScan(RankRange range, long keyTags) throws IOException {
+  @Override
+  public IndexScan openScan(RankRange range, long keyTags) throws IOException {
     IndexScan scan = new IndexScan(range, keyTags);
     openScan = scan;
     scan.addOverlay(overlay);
@@ -88,7 +89,8 @@ final class BucketEntries {
     return scan;
   }
 
-  void closeScan() {
+  @Override
+  public void closeScan() {
     if (openScan != null) {
       openScan.close();
       openScan = null;

@@ -1,6 +1,7 @@
 package io.snaproll.merge;
 
 import io.snaproll.lake.Lake;
+import io.snaproll.lake.Member;
 import io.snaproll.lake.datafile.EventRange;
 import io.snaproll.lake.datafile.TableScan;
 import io.snaproll.merge.index.PartitionedEntries;
@@ -42,7 +43,7 @@ final class BulkBuild {
 
   /** Takes the entries of one bucket, on a thread of the build. */
   interface BucketConsumer {
-    void accept(int bucketId, SortedEntries entries) throws IOException;
+    void accept(int bucketId, SortedEntries entries, BulkCodecs codecs) throws IOException;
   }
 
   private final MergeContext context;
@@ -99,6 +100,12 @@ final class BulkBuild {
   static int computeThreadCount(Environment environment) {
     return Math.clamp(
         environment.heapBytes() / HEAP_BYTES_PER_THREAD, 1, environment.processorCount());
+  }
+
+  /** Returns whether this node is the one owner that builds a bucket, as far as it knows. */
+  static boolean isBuilder(MergeContext context, int bucketId) {
+    List<Member> owners = context.bucketOwners().listHealthyOwners(bucketId);
+    return !owners.isEmpty() && owners.get(bucketId % owners.size()).equals(context.self());
   }
 
   void start() {
@@ -190,16 +197,18 @@ final class BulkBuild {
     }
     if (runningTaskCount.decrementAndGet() == 0) {
       runningTaskCount.set(entriesByBucketId.size());
-      entriesByBucketId.forEach((id, entries) -> executor.execute(() -> sortBucket(id, entries)));
+      entriesByBucketId.forEach(
+          (id, entries) ->
+              executor.execute(() -> sortBucket(id, entries, partitioner.getCodecs())));
     }
   }
 
-  private void sortBucket(int bucketId, PartitionedEntries entries) {
+  private void sortBucket(int bucketId, PartitionedEntries entries, BulkCodecs codecs) {
     try (SortedEntries sorted =
         new SortedEntries(entries, RowCodec::compareVersions, partitionBytes, () -> cancelled)) {
       sortPercentsByBucketId.put(bucketId, sorted::computePercent);
       if (!cancelled) {
-        bucketConsumer.accept(bucketId, sorted);
+        bucketConsumer.accept(bucketId, sorted, codecs);
       }
     } catch (IOException e) {
       recordFailure(e);

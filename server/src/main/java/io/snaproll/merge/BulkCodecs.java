@@ -66,7 +66,7 @@ final class BulkCodecs {
     return codec;
   }
 
-  private byte @Nullable [] findEntry(KeyBatch key) {
+  byte @Nullable [] findEntry(KeyBatch key) {
     synchronized (commonEntries) {
       int offset = commonEntries.findOffset(key, 0);
       return offset == 0 ? null : commonEntries.getValue(offset);

@@ -15,6 +15,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -81,6 +82,21 @@ public final class ChangeLog {
   public static boolean hasSegmentBefore(Lake lake, long snapshotId) throws IOException {
     return listSegments(lake, "changelog/").stream()
         .anyMatch(segment -> segment.start().snapshotId() < snapshotId);
+  }
+
+  /** Returns whether the lake has segments for every chunk of a snapshot. */
+  boolean hasSnapshot(long snapshotId) throws IOException {
+    ChangePosition position = ChangePosition.startOf(snapshotId);
+    List<Segment> segments = new ArrayList<>(listSegments(lake, prefix));
+    segments.sort(
+        Comparator.comparingLong((Segment segment) -> segment.start().snapshotId())
+            .thenComparingInt(segment -> segment.start().chunkIndex()));
+    for (Segment segment : segments) {
+      if (!position.isBefore(segment.start()) && position.isBefore(segment.end())) {
+        position = segment.end();
+      }
+    }
+    return position.snapshotId() > snapshotId;
   }
 
   void write(ChangeRange range) throws IOException {

@@ -70,6 +70,9 @@ final class ChangeMessages {
     }
   }
 
+  /** Asks a merge node for its part of a {@link SnapshotSums}. */
+  record BuildSums(long snapshotId) implements Message {}
+
   record RegenerateChunks(int bucketId, ChangePosition position, long lastSnapshotId)
       implements Message {}
 }

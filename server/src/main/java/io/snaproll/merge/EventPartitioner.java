@@ -35,6 +35,10 @@ final class EventPartitioner {
         (id, entries) -> writersByBucketId[id] = entries.new Writer(blockBytes));
   }
 
+  BulkCodecs getCodecs() {
+    return codecs;
+  }
+
   /** Events with a higher {@code sequenceNumber} are later, as are those of later calls. */
   void addEvents(int sequenceNumber, RowBatch rows) throws IOException {
     KeyEncoder keyEncoder = new KeyEncoder(rows.table());

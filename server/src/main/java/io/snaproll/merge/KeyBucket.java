@@ -1,9 +1,7 @@
 package io.snaproll.merge;
 
-import io.snaproll.lake.Member;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.KeyIndexFactory;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -44,7 +42,7 @@ final class KeyBucket extends Bucket {
       return false;
     }
     if (buildState == BuildState.NEEDED && generation.isPending()) {
-      return !isBuilder() && context.getNowMillis() >= nextPollMillis;
+      return !BulkBuild.isBuilder(context, getId()) && context.getNowMillis() >= nextPollMillis;
     }
     return generation.findLastSnapshotId() == ChangeFeed.END_OF_LOG
         || findReplica() != null
@@ -81,7 +79,7 @@ final class KeyBucket extends Bucket {
   }
 
   boolean isBuildDue() {
-    return buildState == BuildState.NEEDED && isClosed() && isBuilder();
+    return buildState == BuildState.NEEDED && isClosed() && BulkBuild.isBuilder(context, getId());
   }
 
   boolean isBuilding() {
@@ -92,10 +90,5 @@ final class KeyBucket extends Bucket {
   void setBuilding(boolean isBuilding) {
     buildState = isBuilding ? BuildState.RUNNING : BuildState.UNNEEDED;
     recordLocalIndex();
-  }
-
-  private boolean isBuilder() {
-    List<Member> owners = context.bucketOwners().listHealthyOwners(getId());
-    return !owners.isEmpty() && owners.get(getId() % owners.size()).equals(context.self());
   }
 }

@@ -91,7 +91,7 @@ final class KeyGeneration {
             context,
             generation.id(),
             bucketIds,
-            (bucketId, entries) -> factory.createInBulk(bucketId, generation.id(), entries),
+            (bucketId, entries, _) -> factory.createInBulk(bucketId, generation.id(), entries),
             failure -> finishBuild(due, failure));
     build.start();
   }

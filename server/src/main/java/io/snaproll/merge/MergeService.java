@@ -48,6 +48,7 @@ public final class MergeService implements AutoCloseable {
   private final RowServer rowServer;
   private final VersionServer versionServer;
   private final ChangeRegenerator regenerator;
+  private final SumBuilder sumBuilder;
   private final Map<Long, KeyGeneration> generationsById = new LinkedHashMap<>();
   private final BucketGroup<Bucket> operators;
 
@@ -80,6 +81,7 @@ public final class MergeService implements AutoCloseable {
             cluster, feed, this::executeThenAdvance, checkpointIntervalMillis, maxBucketBytes);
     regenerator =
         new ChangeRegenerator(context.toRegenerationContext(), factory.createScratchFactory());
+    sumBuilder = new SumBuilder(context);
     Generation anyGeneration = new Generation(lake, Generation.ANY);
     operators =
         new BucketGroup<>(
@@ -101,6 +103,12 @@ public final class MergeService implements AutoCloseable {
     cluster
         .transport()
         .register(RegenerateChunks.class, executor, (_, request) -> regenerateChunks(request));
+    cluster
+        .transport()
+        .register(
+            ChangeMessages.BuildSums.class,
+            executor,
+            (_, request) -> sumBuilder.handleRequest(request.snapshotId()));
     cluster.transport().register(OperatorSizes.FetchOperatorSizes.class, executor, this::sendSizes);
   }
 
@@ -239,6 +247,7 @@ public final class MergeService implements AutoCloseable {
     reportProgress();
     starting &= !caughtUp && !peers.getServeProgress(self).hasCaughtUp();
     regenerator.advance();
+    sumBuilder.advance();
   }
 
   private void reportProgress() {

@@ -3,6 +3,7 @@ package io.snaproll.merge;
 import io.snaproll.common.ByteReader;
 import io.snaproll.merge.index.IndexScan;
 import io.snaproll.merge.index.KeyRange;
+import io.snaproll.merge.index.RankRange;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
@@ -16,17 +17,24 @@ import org.jspecify.annotations.Nullable;
  * the columns that some views read. One thread at a time uses it.
  */
 final class RowScan {
+  /** The entries of one bucket. */
+  interface Source {
+    IndexScan openScan(RankRange range, long keyTags) throws IOException;
+
+    default void closeScan() {}
+  }
+
   /** {@code keyEncoder} is null unless a column of the key is read. */
   private record ReadTable(boolean[] readColumns, @Nullable KeyEncoder keyEncoder) {}
 
-  private final BucketEntries entries;
+  private final Source entries;
   private final RowCodecCache codecs;
   private final KeyRange bucketKeys;
   private final @Nullable ReadTable[] tablesById;
   private final IndexScan scan;
 
   RowScan(
-      BucketEntries entries,
+      Source entries,
       RowCodecCache codecs,
       Schema schema,
       KeyRange bucketKeys,

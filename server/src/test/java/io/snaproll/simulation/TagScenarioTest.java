@@ -11,6 +11,7 @@ import io.snaproll.lake.Command;
 import io.snaproll.lake.Rebuilds;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
+import java.nio.file.Path;
 
 /** Tags of expired snapshots, and of views that were dropped since. */
 class TagScenarioTest {
@@ -56,9 +57,24 @@ class TagScenarioTest {
   }
 
   @ScriptedTest
-  void rebuildSurvivesCrashesAndRewindsNoLiveBucket(long seed) {
+  void replaySurvivesCrashesAndRewindsNoLiveBucket(long seed) {
+    rebuildTagDuringCrashes(seed, true);
+  }
+
+  @ScriptedTest
+  void bulkBuildSurvivesCrashesAndNeedsNoIndex(long seed) {
+    rebuildTagDuringCrashes(seed, false);
+  }
+
+  private static void rebuildTagDuringCrashes(long seed, boolean hasOperators) {
     try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 5_000)) {
       Machine node = cluster.getNode(0);
+      if (hasOperators) {
+        changeSchema(
+            cluster,
+            new ViewModel("largest", 1, 0, ViewInput.TABLE, ViewModel.Aggregate.MAX, false)
+                .formatDdl());
+      }
       cluster.commitRequest(node);
       long snapshotId = cluster.commitRequest(node);
       dropView(cluster);
@@ -86,13 +102,23 @@ class TagScenarioTest {
       }
       cluster.readAnswer(node, request);
       cluster.scheduler.runFor(65 * SECOND);
-      assertThat(node.getDisk().getDirectory().resolve("scratch-index")).isEmptyDirectory();
+      Path scratchDirectory = node.getDisk().getDirectory().resolve("scratch-index");
+      if (hasOperators) {
+        assertThat(scratchDirectory).isEmptyDirectory();
+      } else {
+        assertThat(scratchDirectory).doesNotExist();
+        assertThat(cluster.simulation.storage.list("changelog/1000000/")).isEmpty();
+      }
     }
   }
 
   private static void dropView(ScriptedCluster cluster) {
+    changeSchema(cluster, "DROP MATERIALIZED VIEW " + VIEW_NAME);
+  }
+
+  private static void changeSchema(ScriptedCluster cluster, String ddl) {
     Schema base = cluster.simulation.history.getSchemas().getLatest();
-    SchemaDefinition drop = SchemaDefinition.capture(base, "DROP MATERIALIZED VIEW " + VIEW_NAME);
-    cluster.commitCommand(cluster.getNode(0), Command.ChangeSchema.create(base, drop, 1));
+    SchemaDefinition change = SchemaDefinition.capture(base, ddl);
+    cluster.commitCommand(cluster.getNode(0), Command.ChangeSchema.create(base, change, 1));
   }
 }

@@ -41,6 +41,11 @@ public final class IndexScan implements AutoCloseable {
     cursors.add(overlay.openCursor(range));
   }
 
+  /** The range must be that of all ranks. */
+  public void addEntries(SortedEntries entries) {
+    cursors.add(entries);
+  }
+
   void addRuns(RunSet.Lease runs, BooleanSupplier isCancelled) {
     lease = runs;
     for (Run run : runs.runs.reversed()) {

@@ -3,6 +3,9 @@ package io.snaproll.rollup.replica;
 import io.snaproll.cluster.LogFollower;
 import io.snaproll.cluster.Proposer;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.Rebuilds;
+import io.snaproll.merge.ChangeFeed;
+import io.snaproll.merge.SnapshotSums;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.ShardLoader;
 import io.snaproll.rollup.segment.Segment;
@@ -24,12 +27,16 @@ import org.jspecify.annotations.Nullable;
  * Writes the checkpoints of a held snapshot that has none with all its views. It works in steps:
  * each maps the newest usable checkpoints, replays the changes after them under the held snapshot's
  * schema for a bounded time and heap, and writes checkpoints again. So the lake has all the
- * progress, and any node continues after a crash. Served shards are not involved. State belongs to
- * its executor, which blocks on the store.
+ * progress, and any node continues after a crash. If the changes of a past tag have expired, one
+ * step builds its shards from {@link SnapshotSums} instead, where that is possible. Served shards
+ * are not involved. State belongs to its executor, which blocks on the store.
  */
 final class RebuildWorker {
   private static final long TICK_INTERVAL_MILLIS = 500;
   private static final long STEP_DURATION_MILLIS = 10_000;
+
+  /** Each takes a pass over all events, whereas one replay reaches any number of tags. */
+  private static final int MAX_BULK_TAG_COUNT = 3;
 
   /** {@code onCovered} runs once all the shards have their checkpoint. */
   record Task(long snapshotId, BitSet shardIds, Runnable onCovered) {}
@@ -135,6 +142,73 @@ final class RebuildWorker {
       } else if (log.getState().findQueryableCommitTime(task.snapshotId()).isEmpty()) {
         onSuperseded(current);
       }
+    }
+
+    @Override
+    public boolean onGap(ShardReplay current) {
+      Rebuilds rebuilds = log.getState().getRebuilds();
+      SnapshotSums sums = new SnapshotSums(context.lake(), task.snapshotId());
+      if (rebuilds.findRebuild(task.snapshotId()) == null
+          || rebuilds.listRebuilds().size() > MAX_BULK_TAG_COUNT
+          || !sums.isPossible()) {
+        return false;
+      }
+      current.close();
+      replay = null;
+      awaitSums(sums, current.getShards().stream().map(Shard::shardId).toList());
+      return true;
+    }
+
+    private void awaitSums(SnapshotSums sums, List<Integer> shardIds) {
+      if (log.getState().getRebuilds().findRebuild(task.snapshotId()) == null) {
+        finishStep(List.of(), 0);
+        return;
+      }
+      try {
+        if (sums.isComplete()) {
+          applySums(sums, shardIds);
+          return;
+        }
+      } catch (IOException e) {
+        failureLog.report("list the sums of snapshot " + task.snapshotId(), e);
+      }
+      sums.requestBuild(context.transport(), log.getState().getMembership());
+      environment.schedule(TICK_INTERVAL_MILLIS, executor, () -> awaitSums(sums, shardIds));
+    }
+
+    private void applySums(SnapshotSums sums, List<Integer> shardIds) {
+      List<List<Shard>> groups =
+          applier.partitionShards(
+              shardIds.stream()
+                  .map(
+                      id ->
+                          mapShard(
+                              Checkpoint.createInitial(context.lake().config(), id), List.of()))
+                  .toList());
+      Set<Integer> writtenIds = new ConcurrentSkipListSet<>();
+      long groupBytes = context.memory().getRebuildBytes() / groups.size();
+      applier.runTasks(
+          groups,
+          group ->
+              spillSums(
+                  sums,
+                  new SnapshotSpill(context, group, 0, task.snapshotId(), groupBytes),
+                  writtenIds),
+          () -> executor.execute(() -> finishStep(List.copyOf(writtenIds), task.snapshotId() - 1)));
+    }
+
+    private void spillSums(SnapshotSums sums, SnapshotSpill spill, Set<Integer> writtenIds) {
+      try {
+        sums.readChanges(
+            changes -> spill.addChunks(new ChangeFeed.Chunks(List.of(changes), false)));
+        spill.addChunks(new ChangeFeed.Chunks(List.of(), true));
+        if (spill.getFailure() != null) {
+          throw new IOException(spill.getFailure());
+        }
+      } catch (IOException e) {
+        failureLog.report("apply the sums of snapshot " + task.snapshotId(), e);
+      }
+      spill.getNewShards().forEach(shard -> writtenIds.add(shard.shardId()));
     }
 
     @Override

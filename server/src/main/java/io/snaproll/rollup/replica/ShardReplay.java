@@ -52,6 +52,14 @@ public final class ShardReplay {
      */
     default void onChunks(long snapshotId, ChangeFeed.Chunks chunks) {}
 
+    /**
+     * The next changes have expired. Returns true if it has closed the replay, and false to have
+     * them regenerated.
+     */
+    default boolean onGap(ShardReplay replay) {
+      return false;
+    }
+
     /** The next changes or a segment are lost, and the shards must start again from checkpoints. */
     void onSuperseded(ShardReplay replay);
 
@@ -486,7 +494,7 @@ public final class ShardReplay {
           .addKeyValue("snapshot_id", snapshotId)
           .log("The rest of a snapshot's chunks is lost; restoring checkpoints");
       listener.onSuperseded(this);
-    } else {
+    } else if (!listener.onGap(this)) {
       subscription.requestRegeneration(context.targetId());
     }
   }
