@@ -20,6 +20,8 @@ public final class SortedEntries extends EntryCursor implements AutoCloseable {
   private static final int MIN_SPLIT_BITS = 3;
   private static final int MAX_SPLIT_BITS = 6;
   private static final int MIN_SAMPLE_COUNT = 1_000;
+  private static final int PREFETCH_COUNT = 64;
+  private static final int TYPICAL_RECORD_BYTES = 36;
 
   /** Compares two values of one key, which are ranges of {@code array}. */
   public interface ValueOrder {
@@ -83,6 +85,9 @@ public final class SortedEntries extends EntryCursor implements AutoCloseable {
       }
       loadNextPartition();
     }
+    if (winnerIndex % PREFETCH_COUNT == 0) {
+      prefetchWinners();
+    }
     WinnerSelector.moveToRecord(this, records.array(), winnerOffsets.getInt(winnerIndex++));
     hashKey();
     return true;
@@ -91,6 +96,21 @@ public final class SortedEntries extends EntryCursor implements AutoCloseable {
   @Override
   public void close() {
     pendingPartitions.forEach(pending -> pending.partition().file().close());
+  }
+
+  /** The winners are in random order in their partition, and one loop overlaps their misses. */
+  private void prefetchWinners() {
+    byte[] bytes = records.array();
+    long bits = 0;
+    for (int i = winnerIndex;
+        i < Math.min(winnerOffsets.size(), winnerIndex + PREFETCH_COUNT);
+        i++) {
+      int recordOffset = winnerOffsets.getInt(i);
+      bits |=
+          bytes[recordOffset]
+              | bytes[Math.min(recordOffset + TYPICAL_RECORD_BYTES, bytes.length - 1)];
+    }
+    Prefetch.consume(bits);
   }
 
   private void loadNextPartition() throws IOException {
