@@ -210,7 +210,9 @@ final class ReadableViews {
     if (snapshotId < firstSnapshotId) {
       return new RequestException(
           ErrorCode.NOT_FOUND,
-          "view=%s does not exist at snapshot=%d; its first snapshot is %d"
+          ("view=%s does not exist at snapshot=%d; its first snapshot is %d. Building a view at an"
+                  + " earlier snapshot or tag is not supported; query the tag's events with"
+                  + " duckdb-view")
               .formatted(view, snapshotId, firstSnapshotId));
     }
     SourceGap gap = log.getState().getSources().findGap(view, snapshotId);
