@@ -23,4 +23,5 @@ So the log lists the table first; from then on replays skip its views and number
 ## What failed
 
 - Dropping a column first made it nullable, which recompiled the `CHECK`s that were about to be dropped with it, under a name that no longer existed.
+- An erasure wrote NULL into a column that had lost its `NOT NULL`. A replay of the earlier snapshots would have stored that as 0, and a later view would have counted it. I found this by reading. Such a column is now erased to 0 or the empty text.
 - Seed 17 of the simulation with joins threw `long overflow` in the model, which I suspected of being a lost overflow in a replacement. The model multiplied a row that `WHERE` drops. With only the model changed, the seed passed.

@@ -61,12 +61,15 @@ public record Erasure(
           && keys.contains(extractKey(rows, rowIndex));
     }
 
-    /** Sets each column to NULL, or to the empty text or zero if it is NOT NULL. */
+    /**
+     * Sets each column to NULL, or to the empty text or zero if it was ever NOT NULL. A replay
+     * under that earlier schema would store a NULL as zero.
+     */
     public void eraseRow(RowBatch rows, int rowIndex) {
       for (int index : erasure.columnIndexes) {
         if (index < rows.table().columns().size()) {
           rows.setNull(index, rowIndex);
-          rows.nullArray(index)[rowIndex] = rows.table().columns().get(index).nullable();
+          rows.nullArray(index)[rowIndex] = rows.table().getDetails(index).origin().wasNullable();
         }
       }
     }

@@ -155,6 +155,15 @@ class TableChangeTest {
     assertThat(log.getSchema().views()).isEmpty();
   }
 
+  @Test
+  void erasesAColumnThatWasNotNullToAValueThatItsEarlierSchemaCanHold() {
+    log.changeSchema("ALTER TABLE t ALTER cents DROP NOT NULL");
+    RowBatch rows = RowText.parseKey(getTable(), List.of("1"));
+    rows.setLong(3, 0, 5);
+    new Erasure(0, List.of(3), List.of(List.of("1"))).createMask(getTable()).eraseRow(rows, 0);
+    assertThat(RowText.formatValue(rows, 3, 0)).isEqualTo("0");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -188,7 +188,7 @@ class AlterTableTest {
     assertSucceeded(
         Launcher.runToCompletion(
             SparkSubmit.buildCommand(directory, cluster.getLakeDirectory().toString(), client)));
-    assertThat(readFirstItem("--tag=old")).containsExactly("1,1,0,0,null,a,b,null");
+    assertThat(readFirstItem("--tag=old")).containsExactly("1,1,0,0,null,a,b,");
     assertThat(readFirstItem("--table=items")).containsExactly("1,1,0,0,null,a,b,null,3,null");
   }
 

@@ -82,7 +82,8 @@ public record ErasureCheck(SourceLake lake) {
         .thenAccept(
             texts -> {
               for (int index : erasure.columnIndexes()) {
-                if (hasOtherValue(texts, erased, index)) {
+                // The source no longer writes or compares a dropped column.
+                if (!table.isColumnDropped(index) && hasOtherValue(texts, erased, index)) {
                   throw new RequestException(
                       ErrorCode.CONFLICT,
                       "the source's row %s of table %s still has a value of %s; delete the row in the database or set the value to %s, and erase when that has arrived"
