@@ -17,7 +17,6 @@ import io.snaproll.schema.SchemaDefinition;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -74,10 +73,7 @@ final class ViewServer implements AutoCloseable {
     secrets = createSecrets(directory, "secret");
     node = new TestNode(directory.resolve("lake"), SCHEMA, 600_000, (_, _) -> {});
     waitUntil(node.getNode()::isReady, TIMEOUT);
-    InetSocketAddress address;
-    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = (InetSocketAddress) probe.getLocalSocketAddress();
-    }
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     NodeMetrics metrics = new NodeMetrics(node.getNode(), Path.of(""), new PrometheusRegistry());
     statistics = metrics.getSubscriptionStatistics();
     HttpAuthenticator authenticator =
