@@ -88,10 +88,7 @@ final class TileReader {
         results[i] =
             plan == null
                 ? results[firstIndexes[i]]
-                : addResult(
-                    queries.get(i),
-                    buffer.readRows(plan),
-                    plan.isExpensive() ? 1 : RESULT_MISS_COUNT);
+                : addResult(queries.get(i), buffer.readRows(plan), RESULT_MISS_COUNT);
       }
       return Arrays.asList(results);
     }

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PointQuery {
   private static final int MAX_EXAMINED_SERIES_COUNT = 1_024;
-  private static final int MIN_EXPENSIVE_SERIES_COUNT = 64;
 
   private final Query query;
   private final SeriesFilter filter;
@@ -141,11 +140,6 @@ public final class PointQuery {
             && query.hasSeriesLocalRows()
         ? new TopSeriesSelector(filter, key.column().index(), (int) query.limit())
         : null;
-  }
-
-  /** Returns whether the plan and its execution cost several times a copy of the result. */
-  public boolean isExpensive() {
-    return seriesCount >= MIN_EXPENSIVE_SERIES_COUNT || createRanking(query, filter) != null;
   }
 
   /** Returns whether the shards include all that the query needs. */
