@@ -90,3 +90,14 @@ that other work overloaded, so the figures are high and the ranges overlap. `bin
 | A tile on a new connection, 3 runs | 84 to 94 | 95 to 121 | 630 to 815 | 6,000 to 7,400 |
 
 Nodes use BoringSSL on Linux x86-64, and the JDK's TLS elsewhere.
+
+## Identity providers
+
+| question | options | chosen, and why |
+| --- | --- | --- |
+| A token with an unknown key | Fetch the keys while the request waits, as the library's source does; answer 503; or answer 401 and reload soon | The last. Tokens are checked on the event loop, so a stranger could stall tiles with the first, and would get 503 for any forged token with the second. Providers publish a key before they use it. |
+| A removed key | Clear the cache of tokens; or mark the key, which each cached token refers to | The mark. Clearing races with a verification in flight, and makes all sessions verify again at once. |
+| A token with the groups of two roles | The strongest; the first mapping; or refuse it | Refuse it. A seller who is also in an analysts' group would otherwise read every row by accident. |
+| The audit log | Entries of the commit log; or lines of the node's log | Lines. Entries expire, and would have to be erasable. The price is that the operator must collect them. |
+
+None of this was timed. A verified token is cached like an HS256 one, so a tile pays one more read of a flag.

@@ -1,0 +1,128 @@
+# Journal
+
+These files record the key design decisions: the problem, the options with their numbers, and what failed. Their figures are those of their day; [the manual](../README.md#reference) has today's. Every other file here records one defect, and is named after it.
+
+## Speed
+
+- [Speed results](speed-results.md)
+- [Where the normalized workload's time goes](normalized-time.md)
+- [The normalized workload and the Flink reference](normalized-workload.md)
+- [The baseline](baseline.md)
+- [The reference servers](references.md)
+- [The load generator and its model](load-generator.md)
+- [Measuring the production workload, and the tail behind a load balancer](production-workload.md)
+- [What a tile of the production workload costs](production-cost.md)
+- [Scale on real machines](scale.md)
+- [Cluster size](cluster-size.md)
+- [456M groups, a second time](dense-scale.md)
+
+## Ingest and the log
+
+- [The write path](write-path.md)
+- [The write path's share of a node](write-path-cost.md)
+- [The write path on S3: processor time and bursts](write-path-on-s3.md)
+- [The write path beside operators](write-path-with-operators.md)
+- [The commit log and failover](commit-log.md)
+- [Commit times under a wrong wall clock](commit-clock.md)
+- [Event files and packing](event-files-and-packing.md)
+- [Merging packs, and the grace period](pack-merging.md)
+- [A lake in S3](s3.md)
+- [Proving that nodes share one store](store-identity.md)
+- [A throttled store](throttled-store.md)
+- [Backpressure by age](visibility-age.md)
+- [Loading files](loading.md)
+- [`load` compares rows, and forgets files](load-compares-rows.md)
+
+## Sources and Kafka
+
+- [How a source commits](source-commits.md)
+- [Copies and transactions larger than one commit](source-gaps.md)
+- [Proving that PostgreSQL still has a source's history](postgres-source-continuity.md)
+- [What DDL does to a PostgreSQL source](postgres-source-catalog.md)
+- [The rate of a PostgreSQL backlog](postgres-source-speed.md)
+- [Proving that MySQL still has the history that was read](mysql-source-continuity.md)
+- [A parallel copy of MySQL at one GTID set](mysql-source-copy.md)
+- [Decoding MySQL's binlog, without a JDBC driver](mysql-source-decoding.md)
+- [Kafka ingest](kafka.md)
+- [Debezium as a record format](debezium-format.md)
+
+## Key buckets
+
+- [Key index](key-index.md)
+- [The key index beyond memory](key-index-beyond-memory.md)
+- [Cold keys in the lake](cold-keys.md)
+- [Merge and change log](merge-and-change-log.md)
+- [Summed changes in bounded chunks](change-chunks.md)
+- [Splitting key buckets](bucket-splits.md)
+- [Merging while the key index downloads](lazy-restore.md)
+
+## Views and operators
+
+- [Where joins run](join-stage.md)
+- [What the log stores of a view](stored-plan.md)
+- [How a query becomes a plan](view-planner.md)
+- [How an arrangement is stored](arrangement-storage.md)
+- [The cost of the operators](operator-speed.md)
+- [Measures that are not sums](measure-rules.md)
+- [Expressions, time zones and event parsing](expressions.md)
+- [Only a function converts a unit](declared-conversions.md)
+- [Backfills at the size of a whole history](bulk-backfill.md)
+
+## Changes of a running cluster
+
+- [Schema changes](schema-changes.md)
+- [Replacing a view](view-replacement.md)
+- [Altering and dropping tables](altering-tables.md)
+- [Every release decides an entry alike](feature-level.md)
+- [Rolling upgrades](rolling-upgrades.md)
+- [Tags of expired snapshots and dropped views](past-tags.md)
+- [Erasing values](erasure.md)
+- [Backup, restore and lost snapshot ids](backup-and-restore.md)
+
+## Shards and reads
+
+- [Layout and versioning of the rollups](rollup-layout.md)
+- [Updating the rollups in place](rollup-in-place.md)
+- [Rollups in immutable segments](rollup-storage.md)
+- [Exact top N without reading every seller](top-n.md)
+- [From the socket to the shards](serving-path.md)
+- [From cells to bytes, and the wide cases](point-queries.md)
+- [What a tile costs between its text and its JSON](tile-cost.md)
+- [Tiles and shards of the normalized workload](normalized-tiles.md)
+- [The cost of an HTTP/1.1 request](http1-cost.md)
+- [HTTP/2](http2.md)
+- [Reads of partitioned shards](partitioned-reads.md)
+- [Readers and relays](relays.md)
+- [Subscriptions](push.md)
+- [Current rows](current-rows.md)
+- [The dashboard](dashboard.md)
+
+## SQL and access
+
+- [SQL over the query path](sql.md)
+- [The engine for SQL other than tiles](sql-engine.md)
+- [Access control](access-control.md)
+- [Grants](grants.md)
+- [Isolation between callers](isolation.md)
+
+## Failures
+
+- [Latency and restart time around a node fault](recovery.md)
+- [A restart, and the tail behind a load balancer](restart.md)
+- [Handshakes kept a restarted cluster down](connection-storm.md)
+- [Failure drills](failure-drills.md)
+- [Every tail drill at full size](tail-drills.md)
+- [Faults on real machines](real-machine-faults.md)
+- [Power loss](power-loss.md)
+
+## Checks
+
+- [Recomputing a snapshot in DuckDB](verify.md)
+- [Recomputing a snapshot on Spark](spark.md)
+- [Checking views of any kind](view-checks.md)
+- [Deterministic simulation](simulation.md)
+- [Pairs of mechanisms in the simulation](mechanism-overlaps.md)
+- [The history checker](history-checker.md)
+- [The promises under faults](promise-check.md)
+- [Tests of the invariants](invariant-tests.md)
+- [Test tiers](test-tiers.md)
