@@ -36,3 +36,5 @@ any node continues from it after a crash.
 
 Where those changes have expired, one merge node for each bucket merges the events again, usually from the first, in `<data-dir>/scratch-index/`. That takes the disk space of a
 second key index until a minute after the rebuild. Meanwhile the lake keeps all later checkpoints and change logs.
+
+Since then, a past tag of a schema without joins is [built in bulk](online-rebuild.md).
