@@ -79,14 +79,16 @@ def check_psycopg2() -> None:
 
 def check_sqlalchemy(driver: str) -> None:
     engine = sqlalchemy.create_engine(f"postgresql+{driver}://", pool_pre_ping=True)
-    types = [sqlalchemy.String, sqlalchemy.Integer, sqlalchemy.BigInteger, sqlalchemy.String]
-    types += [sqlalchemy.Numeric(9, 2), sqlalchemy.DateTime(timezone=True)]
-    table = sqlalchemy.Table(
-        "payments", sqlalchemy.MetaData(), *map(sqlalchemy.Column, COLUMNS, types)
-    )
+    table = sqlalchemy.Table("payments", sqlalchemy.MetaData(), autoload_with=engine)
+    assert [column.name for column in table.primary_key] == ["client", "id"]
     with engine.begin() as connection:
         rows = [dict(zip(COLUMNS, row, strict=True)) for row in generate_rows(driver)]
         connection.execute(table.insert(), rows)
+    frame = pandas.DataFrame(generate_rows(f"pandas {driver}"), columns=COLUMNS)
+    frame.astype({"price": float}).to_sql("payments", engine, if_exists="append", index=False)
+    with engine.connect() as connection:
+        query = sqlalchemy.text(TILE.format(f"pandas {driver}"))
+        check_rows(f"pandas {driver}", list(connection.execute(query)))
     with engine.connect().execution_options(stream_results=True) as connection:
         check_rows(driver, list(connection.execute(sqlalchemy.text(NO_TILE.format(driver)))))
         pages = pandas.read_sql(TILE.format(driver), connection, chunksize=1000)
@@ -102,6 +104,8 @@ async def check_asyncpg() -> None:
         "payments", source=io.BytesIO(lines.encode()), columns=COLUMNS[:4], format="csv"
     )
     assert tag == f"COPY {ROW_COUNT}"
+    await connection.copy_records_to_table("payments", records=generate_rows("records"))
+    check_rows("records", await connection.fetch(TILE.format("records")))
     async with connection.transaction():
         check_rows("asyncpg", [row async for row in connection.cursor(TILE.format("asyncpg"))])
         cursor = await connection.cursor(NO_TILE.format("asyncpg"))

@@ -14,7 +14,7 @@ DELETE FROM pg_collation WHERE collprovider IN ('c', 'i') AND collname NOT IN ('
 UPDATE pg_proc SET proacl = '{snaproll=X/snaproll}'
 WHERE proname LIKE '%\_to\_xml%' OR (provolatile = 'v' AND proname NOT IN (
   'random', 'gen_random_uuid', 'clock_timestamp', 'pg_is_in_recovery', 'pg_advisory_unlock_all',
-  'pg_relation_size', 'pg_table_size', 'pg_total_relation_size', 'pg_database_size',
+  'pg_relation_size', 'pg_table_size', 'pg_indexes_size', 'pg_total_relation_size', 'pg_database_size',
   'pg_partition_ancestors'));
 
 -- The time zone never changes during a statement, so these may be evaluated ahead, in a condition for the shards.

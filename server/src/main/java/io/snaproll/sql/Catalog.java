@@ -18,17 +18,23 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The views of one schema that a caller sees. Tables cannot be queried. Immutable. */
+/** The views of one schema that a caller sees, and the tables that it may write. Immutable. */
 final class Catalog {
   static final String VIEW_SCHEMA = "public";
 
   private final Schema schema;
   private final List<View> views;
+  private final boolean listsTables;
   private final Map<String, ViewRelation> relationsByName = new HashMap<>();
   private final Supplier<List<String>> engineSql =
       Suppliers.memoize(() -> formatEngineSql(Set.of()));
 
   Catalog(Schema schema, List<View> views) {
+    this(schema, views, false);
+  }
+
+  Catalog(Schema schema, List<View> views, boolean listsTables) {
+    this.listsTables = listsTables;
     this.schema = schema;
     this.views = views;
     views.forEach(
@@ -50,6 +56,11 @@ final class Catalog {
 
   ViewRelation getRelation(String name) {
     ViewRelation relation = findRelation(name);
+    if (relation == null && listsTables && schema.findTable(name).isPresent()) {
+      throw SqlState.UNDEFINED_TABLE.createError(
+          "table %s can be read only as current rows, which need its options time_column and sort_columns and the permission to query; the views are %s"
+              .formatted(name, views));
+    }
     if (relation == null) {
       throw SqlState.UNDEFINED_TABLE.createError(
           "view %s does not exist; the views are %s".formatted(ValueText.quote(name), views));
@@ -69,6 +80,7 @@ final class Catalog {
     scripts.add(
         "SET allow_system_table_mods = on; DROP SCHEMA IF EXISTS pg_shards CASCADE; CREATE"
             + " SCHEMA pg_shards;");
+    scripts.add(TableStubs.DROP_SQL);
     for (View view : views) {
       ViewRelation relation = getRelation(view.name());
       List<String> names =
@@ -111,6 +123,13 @@ final class Catalog {
       scripts.add(sql.toString());
     }
     scripts.add("GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC");
+    if (listsTables) {
+      scripts.addAll(
+          TableStubs.formatScripts(
+              schema.namedTables().stream()
+                  .filter(table -> findRelation(table.name()) == null)
+                  .toList()));
+    }
     return scripts;
   }
 }

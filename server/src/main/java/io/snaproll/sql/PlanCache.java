@@ -23,6 +23,7 @@ record PlanCache(
     Catalog catalog,
     Catalog sellerCatalog,
     Catalog writerCatalog,
+    Catalog adminCatalog,
     Cache<Key, List<Prepared>> statements,
     Cache<Prepared, List<NodePlan>> nodePlans) {
   /** For one statement, such as one for each currency that a parameter names. */
@@ -34,7 +35,8 @@ record PlanCache(
     this(
         new Catalog(schema, schema.namedViews()),
         new Catalog(schema, schema.sellerViews()),
-        new Catalog(schema, List.of()),
+        new Catalog(schema, List.of(), true),
+        new Catalog(schema, schema.namedViews(), true),
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(capacityBytes / 2)
@@ -49,10 +51,16 @@ record PlanCache(
   }
 
   Catalog getCatalog(Caller caller) {
-    if (!caller.hasPermission(Permission.QUERY)) {
-      return writerCatalog;
+    if (caller.hasPermission(Permission.WRITE_EVENTS)) {
+      return caller.hasPermission(Permission.QUERY) ? adminCatalog : writerCatalog;
     }
     return caller.role() == AccessRole.SELLER ? sellerCatalog : catalog;
+  }
+
+  /** Returns {@code prepared}. */
+  List<Prepared> addStatements(Key key, List<Prepared> prepared) {
+    statements.put(key, prepared);
+    return prepared;
   }
 
   @SuppressWarnings("ReferenceEquality")

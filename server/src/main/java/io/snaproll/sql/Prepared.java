@@ -2,6 +2,7 @@ package io.snaproll.sql;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Streams;
+import io.snaproll.change.DimensionValue;
 import io.snaproll.schema.Schema;
 import io.snaproll.sql.engine.EngineConnection;
 import io.snaproll.sql.error.SqlException;
@@ -16,6 +17,9 @@ public final class Prepared {
   /** A MOVE that may also name a portal. */
   public record ForwardMove(String name, int rowCount) {}
 
+  /** A {@link QueryTemplate}, and the values of a query's literals. */
+  record Instance(Prepared template, List<@Nullable Object> parameters) {}
+
   private static final Map<String, Integer> PLAN_OIDS_BY_FORMAT = Map.of("json", 114, "xml", 142);
 
   final Statement statement;
@@ -23,6 +27,9 @@ public final class Prepared {
 
   /** Is null unless the statement is a tile. */
   final @Nullable Plan plan;
+
+  /** Is null unless a template answers the query. */
+  final @Nullable Instance instance;
 
   private final List<ParameterType> parameterTypes;
   private final List<ResultColumn> columns;
@@ -40,6 +47,7 @@ public final class Prepared {
             ? new Statement.Read(read.query(), null, read.destination())
             : statement;
     this.plan = plan;
+    instance = null;
     this.columns = columns;
     schema = catalog.schema();
     parameterTypes =
@@ -55,6 +63,21 @@ public final class Prepared {
             + (plan == null && !(statement instanceof Statement.InsertValues)
                 ? 0
                 : SqlMemory.estimatePlanBytes(text));
+  }
+
+  /** Creates a query without parameters that {@code instance} answers. */
+  Prepared(Instance instance) {
+    Prepared template = instance.template;
+    this.instance = instance;
+    statement = template.statement;
+    schema = template.schema;
+    plan = null;
+    parameterTypes = List.of();
+    columns = template.columns;
+    sizeBytes =
+        template.sizeBytes
+            + SqlMemory.estimateDecodedBytes(
+                instance.parameters.stream().mapToInt(Prepared::countBytes).sum());
   }
 
   /** Returns null for a query that the engine must answer or refuse. */
@@ -222,5 +245,9 @@ public final class Prepared {
 
   public boolean isCopy() {
     return findDestination() instanceof Statement.ToCopy;
+  }
+
+  private static int countBytes(@Nullable Object literal) {
+    return literal instanceof DimensionValue text ? 1 + text.countTextBytes() : 1;
   }
 }

@@ -73,6 +73,8 @@ public final class SqlService {
   private static final int SELLER_ENGINE_COUNT = 2;
   private static final int MAX_STATEMENT_LENGTH = 64 * 1024;
   private static final Pattern INSERT = Pattern.compile("\\s*+insert\\s", Pattern.CASE_INSENSITIVE);
+  private static final Pattern QUERY =
+      Pattern.compile("\\s*+(select|with)\\s", Pattern.CASE_INSENSITIVE);
   private static final int MAX_STATEMENT_COUNT = 256;
   private static final int CACHE_HEAP_DIVISOR = 128;
   private static final int TAGGED_CACHE_HEAP_DIVISOR = 512;
@@ -234,6 +236,9 @@ public final class SqlService {
       long timeMillis,
       RequestContext context,
       LongConsumer snapshotListener) {
+    if (prepared.instance instanceof Prepared.Instance(Prepared template, var literals)) {
+      return select(request, template, literals, isBinary, timeMillis, context, snapshotListener);
+    }
     Frame frame =
         new Frame(
             request.caller(), parameters, timeMillis, request.settings(), request.literalZone());
@@ -651,17 +656,58 @@ public final class SqlService {
     CompletableFuture<List<Prepared>> preparation =
         statements != null
             ? completedFuture(statements)
-            : selectEngines(request.caller())
+            : describeQuery(request, cache, key, context);
+    return new Preparation(preparation.thenApply(prepared -> cache.addStatements(key, prepared)));
+  }
+
+  /** The query's own text has the last word if its template is refused. */
+  private CompletableFuture<List<Prepared>> describeQuery(
+      SqlRequest request, PlanCache cache, PlanCache.Key key, RequestContext context) {
+    Function<PlanCache.Key, CompletableFuture<List<Prepared>>> describer =
+        other ->
+            selectEngines(request.caller())
                 .submit(
                     context,
                     request.timer(),
-                    engine -> List.of(describeInEngine(engine, key, request.settings(), context)));
-    return new Preparation(
-        preparation.thenApply(
-            prepared -> {
-              cache.statements().put(key, prepared);
-              return prepared;
-            }));
+                    engine ->
+                        List.of(describeInEngine(engine, other, request.settings(), context)));
+    QueryTemplate template = null;
+    if (key.declaredTypes().isEmpty() && QUERY.matcher(key.text()).lookingAt()) {
+      try (RequestContext parsing = context.createChild()) {
+        parsing.reserve(SqlMemory.estimateParseBytes(key.text()));
+        template = QueryTemplate.tryCreate(key.text(), key.catalog());
+      }
+    }
+    if (template == null) {
+      return describer.apply(key);
+    }
+    PlanCache.Key templateKey =
+        new PlanCache.Key(key.catalog(), template.text(), template.declaredTypes());
+    List<Prepared> cached = cache.statements().getIfPresent(templateKey);
+    Function<List<ParameterType>, @Nullable List<@Nullable Object>> parser =
+        template::tryParseLiterals;
+    CompletableFuture<List<Prepared>> described =
+        cached != null
+            ? completedFuture(cached)
+            : describer
+                .apply(templateKey)
+                .thenApply(statements -> cache.addStatements(templateKey, statements))
+                .exceptionally(
+                    failure -> {
+                      SqlException error = SqlException.from(failure);
+                      if (error.state() == SqlState.UNAVAILABLE) {
+                        throw error;
+                      }
+                      return List.of();
+                    });
+    return described.thenCompose(
+        statements -> {
+          Prepared prepared = Iterables.getFirst(statements, null);
+          var values = prepared == null ? null : parser.apply(prepared.parameterTypes());
+          return prepared == null || prepared.plan != null || values == null
+              ? describer.apply(key)
+              : completedFuture(List.of(new Prepared(new Prepared.Instance(prepared, values))));
+        });
   }
 
   /** Returns null if the text is one query that an engine must describe. */

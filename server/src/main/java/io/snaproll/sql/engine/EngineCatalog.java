@@ -23,6 +23,7 @@ public final class EngineCatalog {
 
   private EngineCatalog() {}
 
+  /** {@code viewsByName} throws for a table. */
   public static EngineCatalog read(
       EngineConnection connection,
       QueryTree statement,
@@ -35,11 +36,12 @@ public final class EngineCatalog {
             .toList();
     String sql =
         """
-        SELECT 'view', oid::int, relname FROM pg_class WHERE relnamespace = 'public'::regnamespace
+        SELECT 'view', oid::int, relname FROM pg_class WHERE relnamespace = 'public'::regnamespace AND oid = ANY('{%s}')
         UNION ALL SELECT 'operator', oid::int, oprname FROM pg_operator WHERE oid = ANY('{%s}')
         UNION ALL SELECT provolatile::text, oid::int, proname FROM pg_proc WHERE oid = ANY('{%s}')\
         """
             .formatted(
+                formatOids(statement.findAll("RANGETBLENTRY"), "relid"),
                 formatOids(calls, "opno"),
                 formatOids(calls, "opfuncid", "funcid", "aggfnoid", "winfnoid"));
     EngineCatalog catalog = new EngineCatalog();

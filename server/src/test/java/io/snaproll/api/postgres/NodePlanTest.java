@@ -124,6 +124,31 @@ class NodePlanTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT day, AVG(sale_count) FROM daily WHERE seller_id=%d AND day >= '%s' GROUP BY 1",
+        "SELECT COUNT(*) FROM daily WHERE seller_id < %d OR day BETWEEN DATE '2027-01-26' AND '%s'",
+        "SELECT (seller_id = %1$d), COUNT(*) FROM daily WHERE day < DATE '%2$s' GROUP BY seller_id"
+            + " = %1$d",
+        "SELECT seller_id = %1$d, COUNT(*) FROM daily WHERE day < '%2$s' GROUP BY seller_id = %1$d",
+        "SELECT COUNT(*) FROM numbers WHERE seller_id = '%d' AND ship_time > '%s'",
+        "SELECT COUNT(*) FROM daily WHERE 1 + seller_id = %d AND day::text > '%s' AND day > 'epoch'"
+      })
+  void queriesThatDifferInALiteralKeepTheirOwnAnswers(String template) throws IOException {
+    try (RawPostgresClient actual = RawPostgresClient.logIn(node.port);
+        RawPostgresClient expected = RawPostgresClient.logIn(postgres.port)) {
+      actual.queryText("SET TimeZone = 'America/New_York'");
+      expected.queryText("SET TimeZone = 'America/New_York'");
+      for (long seller : List.of(0L, 1L, 2L, 3L, 1L << 40)) {
+        String sql = template.formatted(seller, SqlNode.FIRST_DAY.plusDays(seller % 7));
+        assertThat(actual.queryText(sql))
+            .as(sql)
+            .containsExactlyInAnyOrderElementsOf(expected.queryText(sql));
+      }
+    }
+  }
+
   @Test
   void theEngineDecidesWhetherAnErrorIsPostgresOwn() throws SQLException {
     try (Connection connection = SqlNode.connect(shardedPort, "")) {

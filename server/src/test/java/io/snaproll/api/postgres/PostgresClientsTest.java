@@ -344,6 +344,8 @@ class PostgresClientsTest {
             DROP MATERIALIZED VIEW missing;
             \\set FETCH_COUNT 1
             SELECT * FROM pages ORDER BY 1;
+            \\dt v*
+            TABLE visits;
             """);
     assertThat(runAsAdmin(lakeDirectory, "psql", "-XAtf", script.toString()))
         .matches(
@@ -357,6 +359,8 @@ class PostgresClientsTest {
             .*ERROR: .*missing.*
             cart\\|2
             home\\|1
+            public\\|visits\\|table\\|snaproll
+            .*ERROR: .*only as current rows.*
             """);
   }
 

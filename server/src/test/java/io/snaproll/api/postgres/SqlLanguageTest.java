@@ -243,7 +243,7 @@ class SqlLanguageTest {
                   connection,
                   "SELECT table_name FROM information_schema.tables WHERE table_schema = 'public'"
                       + " ORDER BY 1 DESC"))
-          .containsExactly("shipments", "revenue");
+          .containsExactly("shipments", "sales", "revenue");
       assertThat(
               query(
                   connection,
