@@ -1,10 +1,13 @@
 package io.snaproll.dataflow;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.snaproll.change.EncodedRow;
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * join's id and a {@link Kind} follow.
  */
 final class DeferredKeyStore {
+  private static final int FILTER_BIT_COUNT = 1 << 16;
+  private static final Hasher64 HASHER = Hashing.komihash5_0();
+
   /**
    * The rows of the small side with which the large side's rows of a key are paired.
    *
@@ -56,6 +62,13 @@ final class DeferredKeyStore {
   private final byte[] versionsPrefix;
   private byte @Nullable [] storedHeader;
   private long keyCount;
+
+  /**
+   * Has the bit of every key, which spares most other keys a read. Null without keys, and while
+   * there are some from before {@link #loadHeader}.
+   */
+  private @Nullable BitSet filter;
+
   private Position position = Position.START;
 
   DeferredKeyStore(
@@ -116,6 +129,9 @@ final class DeferredKeyStore {
   }
 
   @Nullable Versions findVersions(byte[] key) throws IOException {
+    if (filter != null && !filter.get(computeFilterIndex(key))) {
+      return null;
+    }
     byte[] value = pages.store.getValue(createVersionsKey(key));
     if (value.length == 0) {
       return null;
@@ -141,6 +157,12 @@ final class DeferredKeyStore {
     EncodedRow row = EncodedRow.ofValues(key);
     var _ = editor.seekRow(queue, row);
     editor.putRow(queue, row);
+    if (keyCount == 0) {
+      filter = new BitSet();
+    }
+    if (filter != null) {
+      filter.set(computeFilterIndex(key));
+    }
     finishEdit(1);
     putVersions(key, new Versions(oldRows, null));
   }
@@ -167,8 +189,13 @@ final class DeferredKeyStore {
 
   private void finishEdit(int addedKeyCount) {
     keyCount += addedKeyCount;
+    filter = keyCount == 0 ? null : filter;
     pages.flush();
     editor.releasePages();
+  }
+
+  private static int computeFilterIndex(byte[] key) {
+    return (int) HASHER.hashBytesToLong(key) & (FILTER_BIT_COUNT - 1);
   }
 
   private byte[] createVersionsKey(byte[] key) {

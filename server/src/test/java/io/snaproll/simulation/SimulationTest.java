@@ -91,4 +91,10 @@ class SimulationTest {
     assertThat(Simulation.run(seed, false)).isEqualTo(result);
     assertThat(Simulation.run(-seed, false).traceHash()).isNotEqualTo(result.traceHash());
   }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 19})
+  void repeatsTraceOfSeedWithJoins(long seed) {
+    assertThat(Simulation.runWithJoins(seed, false)).isEqualTo(Simulation.runWithJoins(seed, false));
+  }
 }
