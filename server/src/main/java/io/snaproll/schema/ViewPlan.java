@@ -156,7 +156,7 @@ public record ViewPlan(int version, List<Arrangement> arrangements, Output outpu
    *     the end of a snapshot
    */
   public record Budgets(long restatedPairCount, long maxPairCount, boolean sumsGroups) {
-    /** About a second of one core. */
+    /** About 2 s of one core. */
     public static final long DEFAULT_RESTATED_PAIR_COUNT = 1 << 22;
 
     static final long DEFAULT_MAX_PAIR_COUNT = 1 << 25;

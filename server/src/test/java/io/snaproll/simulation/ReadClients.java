@@ -284,7 +284,10 @@ final class ReadClients {
       Request request, long sendMicros, long sendSnapshotId, RequestException refusal) {
     boolean isAllowed =
         switch (refusal.code()) {
-          case UNAVAILABLE, OVERLOADED -> true;
+          case UNAVAILABLE ->
+              !refusal.detail().contains("restatement_budget")
+                  || (request.snapshotId() == null && restatements.recordRefusal(refusal.detail()));
+          case OVERLOADED -> true;
           case NOT_FOUND ->
               refusal.detail().startsWith("view=")
                   ? request.questions().stream()

@@ -95,6 +95,7 @@ class SimulationTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 19})
   void repeatsTraceOfSeedWithJoins(long seed) {
-    assertThat(Simulation.runWithJoins(seed, false)).isEqualTo(Simulation.runWithJoins(seed, false));
+    assertThat(Simulation.runWithJoins(seed, false))
+        .isEqualTo(Simulation.runWithJoins(seed, false));
   }
 }

@@ -91,11 +91,11 @@ class RestatementBudgetTest {
 
     String sellerToken = Fixtures.createSellerToken(secretFile, 7);
     try (ApiClient seller = new ApiClient(cluster.getClient(1).getUrl(), sellerToken)) {
-      assertRows(awaitAnswer(seller, "revenue?min_snapshot=" + lastId), formatSum(5));
+      assertRows(seller.queryRollup("revenue?min_snapshot=" + lastId), formatSum(5));
       assertRows(seller.queryRollup("revenue?tag=before"), formatSum(2));
     }
     assertRows(
-        awaitAnswer(client, "best_revenue?min_snapshot=" + lastId),
+        client.queryRollup("best_revenue?min_snapshot=" + lastId),
         "[[%d]]".formatted(5 * TOTAL_QUANTITY));
     waitUntil("revenue is ready", () -> fetchState("revenue").equals("ready"));
     cluster.requireRunning();
@@ -112,12 +112,7 @@ class RestatementBudgetTest {
             """)
         .requireStatus(200);
 
-    assertRows(awaitAnswer(client, "large_sales?limit=9"), "[[7,%d]]".formatted(SALE_COUNT / 2));
-  }
-
-  private static Response awaitAnswer(ApiClient client, String query) {
-    waitUntil(query + " is answered", () -> client.queryRollup(query).status() == 200);
-    return client.queryRollup(query);
+    assertRows(client.queryRollup("large_sales?limit=9"), "[[7,%d]]".formatted(SALE_COUNT / 2));
   }
 
   private static String fetchState(String viewName) {

@@ -8,6 +8,7 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.LogFollower;
 import io.snaproll.cluster.OwnMembership;
 import io.snaproll.cluster.Peers;
+import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
@@ -35,6 +36,7 @@ import io.snaproll.schema.View;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -418,11 +420,24 @@ public final class ServeService {
             ? scanCache.read(
                 queries.getFirst(), options, executor, () -> rankOrRead(queries, options, reader))
             : reader.get();
-    return read.thenApply(
-        answer -> {
+    return read.handle(
+        (answer, failure) -> {
+          if (failure != null) {
+            throw convertFailure(failure, options);
+          }
           views.checkReadable(queries, answer.snapshotId());
           return answer;
         });
+  }
+
+  /** A restatement ends by itself, so a read that fixes no snapshot may be repeated. */
+  private static RuntimeException convertFailure(Throwable failure, ReadOptions options) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof RequestException refusal
+            && refusal.code() == ErrorCode.VIEW_RESTATING
+            && !options.fixesSnapshot()
+        ? RequestException.unavailable(refusal.detail())
+        : new CompletionException(cause);
   }
 
   private CompletableFuture<Answer> rankOrRead(
