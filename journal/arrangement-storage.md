@@ -39,7 +39,7 @@ Those ends are a function of the log, except in a replay after an erasure, which
 
 At first each batch applied its changes of groups, so an aggregate was paired with all rows of its key once for each batch of a large commit. `orders JOIN (SELECT seller_id, AVG(amount) ... GROUP BY 1)` with one seller failed its budget at 1,600,000 rows, in commits of 200,000.
 `PendingGroups` now sums those changes across the batches of a snapshot; the same load reached its end at 3,000,000 rows. The guess that an uncorrelated subquery fails too was wrong: its aggregate has an earlier stage, whose changes cancel in one batch.
-A backfill still pairs the aggregate once in each step. For an uncorrelated subquery on 1,000,000 rows it took 114 s, and another view was up to 10 s late, at a load average of 400 on 32 cores. Summing across steps would need a stored state, and was not built.
+A backfill still pairs the aggregate once in each step. For an uncorrelated subquery on 1,000,000 rows it took 114 s, and another view was up to 10 s late, at a load average of 400 on 32 cores. Summing across steps needed [a stored state](restatements.md).
 
 ## Tests
 

@@ -100,4 +100,4 @@ and are rare. The steps that releases 1 to 3 listed stay in the state, because t
 - **A replay still builds the views that were dropped.** Any past snapshot can be tagged with the views that it had. Change logs and index checkpoints that were written without a view would be wrong input for such a
   tag, and nothing in them shows the omission. Marking them needs a generation in every chunk, segment and checkpoint. A rebuild that writes only the needed snapshots would avoid the question.
 - All tables share the runs. A scan skips a run without its tables, and does not decode the rows of others, but it reads them.
-- The scan meets the tables' rows in one random order. A row of a small table that millions of others join recomputes those that came before it, in one step.
+- The scan meets the tables' rows in one random order. A join [defers](restatements.md) a row that many earlier ones join.

@@ -4,7 +4,7 @@
 
 All views share one frontier, and one key of a join was on one thread. So:
 
-- A corrected rate that 10 million orders use stopped every view for 10 s, and one of 100 million for 100 s.
+- A corrected rate that 10 million orders use took 10 s of one thread, for which every view waited.
 - A backfill met the tables' rows in one random order. It stopped all views when it reached such a rate, and paired an aggregate with all rows so far in each step: 114 s for a million rows.
 - A join of many rows to many stopped all views for 10 s before it failed, and the schema still listed it as ready.
 
@@ -65,4 +65,15 @@ The cost of the spread for ordinary events was not measured. A snapshot's orders
 
 ## The build of the normalized views
 
-BUILD
+The eight views on 7.95 million rows, with 7.36 million groups, in single runs with the profiler on. `verify` found the second equal. **The goal of DuckDB's time is missed by 15 times.**
+
+| program | wall, s | processor seconds | load average |
+| --- | --- | --- | --- |
+| With deferred keys | 75 | 170 | 343 |
+| And a filter of them | 51 | 158 | 90 |
+| DuckDB 1.5.1 with 4 threads, from tables in memory | 3.0 | 10.7 | 274 |
+
+I had assumed that few joins would have a deferred key. But a tree of three rows is large now and then, so every join had some, and then looked up each changed key: 7% of the samples, which 8 KB of filter removed.
+
+The rest is flat, and no method has over 2.2%. Of the samples, arrangements take 28% (half of it lookups), joins 12%, the deferred sums 12%, the scan 9%, flushes and compactions 7%, and the shards 21%.
+Even free operators would leave 7 times DuckDB's time. A row is inserted into a random page of each arrangement, in steps too short to sort. Sorted runs of the exchanged rows, merged into pages once, would replace the first two items; that was not built.

@@ -74,6 +74,7 @@ class RestatementBudgetTest {
 
     long changedId = commitPrice(2, 3);
 
+    waitUntil("revenue is restating", () -> fetchState("revenue").equals("restating"));
     for (String viewName : new String[] {"revenue", "best_revenue"}) {
       Response refusal = client.queryRollup(viewName + "?snapshot=" + changedId);
       assertThat(refusal.status()).isEqualTo(409);
@@ -81,7 +82,6 @@ class RestatementBudgetTest {
     }
     assertRows(client.queryRollup("quantities?snapshot=" + changedId), formatSum(1));
     assertRows(client.queryRollup("revenue?tag=before"), formatSum(2));
-    waitUntil("revenue is restating", () -> fetchState("revenue").equals("restating"));
     assertThat(fetchState("quantities")).isEqualTo("ready");
 
     cluster.killAllNodes();
