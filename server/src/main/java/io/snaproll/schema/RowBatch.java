@@ -44,6 +44,10 @@ public final class RowBatch {
 
   /** A nullable column is absent unless {@code hasValues} accepts its index. */
   public RowBatch(Table table, int capacity, IntPredicate hasValues) {
+    this(table, i -> !table.columns().get(i).nullable() || hasValues.test(i), capacity);
+  }
+
+  private RowBatch(Table table, IntPredicate isPresent, int capacity) {
     this.table = table;
     int columnCount = table.columns().size();
     varchars = new boolean[columnCount];
@@ -53,9 +57,8 @@ public final class RowBatch {
     int[] indexes = new int[columnCount];
     int presentCount = 0;
     for (int i = 0; i < columnCount; i++) {
-      Column column = table.columns().get(i);
-      varchars[i] = column.type().isVarchar();
-      if (!column.nullable() || hasValues.test(i)) {
+      varchars[i] = table.columns().get(i).type().isVarchar();
+      if (isPresent.test(i)) {
         indexes[presentCount++] = i;
       }
     }
@@ -131,7 +134,8 @@ public final class RowBatch {
 
   /**
    * Returns the rows without the later columns that have only their {@link Table#findMissingValue},
-   * because they were read from a file of {@code columnCount} columns at most.
+   * because they were read from a file of {@code columnCount} columns at most. It omits a NOT NULL
+   * column too, so the result is only for writing such a file.
    */
   public RowBatch omitMissingValues(int columnCount) {
     IntPredicate isKept =
@@ -139,7 +143,7 @@ public final class RowBatch {
     if (Arrays.stream(presentIndexes).allMatch(isKept)) {
       return this;
     }
-    RowBatch copy = new RowBatch(table, rowCount, isKept);
+    RowBatch copy = new RowBatch(table, isKept, rowCount);
     copy.copyColumns(copy.presentIndexes, this, 0, rowCount, copy.addRows(rowCount));
     return copy;
   }
