@@ -270,9 +270,9 @@ public final class Schema {
         .toList();
   }
 
-  /** Returns the views that keep the current rows of a table, and their replacements. */
+  /** Returns the views that keep the current rows of a table: named, replacing or retired. */
   public List<Integer> listRowViewIds(int tableId) {
-    return viewSet.views().stream()
+    return viewSet.listMaintainedViews().stream()
         .filter(view -> view.hasRowsOf(tableId))
         .map(DeclaredView::id)
         .toList();

@@ -155,6 +155,23 @@ class TableChangeTest {
     assertThat(log.getSchema().views()).isEmpty();
   }
 
+  /** An erasure is refused for any other view that reads its column. */
+  @Test
+  void countsARetiredViewAmongTheCurrentRows() {
+    log.changeSchema(
+        "ALTER TABLE t ADD sold DATE; ALTER TABLE t SET (time_column = 'sold', sort_columns ="
+            + " 'id')");
+    log.finishBackfills();
+    int retiredId = log.getView("t").id();
+
+    log.changeSchema("REFRESH MATERIALIZED VIEW t");
+    log.finishBackfills();
+
+    assertThat(log.getSchema().findView(retiredId)).isPresent();
+    assertThat(log.getSchema().listRowViewIds(getTable().id()))
+        .contains(retiredId, log.getView("t").id());
+  }
+
   @Test
   void erasesAColumnThatWasNotNullToAValueThatItsEarlierSchemaCanHold() {
     log.changeSchema("ALTER TABLE t ALTER cents DROP NOT NULL");
