@@ -14,6 +14,6 @@ Only the chosen options were built, so the others have arguments and no numbers.
 
 ## Test
 
-`RollingUpgradeTest` runs a build that supports one more level, which exists only in test code. It replaces one node at a time under the history checker, and raises the level. No tile was refused (one run of 84 s, busy machine).
+`RollingUpgradeTest` runs a build that supports one more level, which exists only in test code. It replaces one node at a time under the history checker, and raises the level. No tile was refused (one run of 84 s, busy machine). A run at a load average of 340 refused none during its five restarts, but 60 of 23,792 outside them, and failed. Its leader had stalled for 3 s before the first restart; the refusals have no recorded times, so that cause is likely but not shown.
 
 That level changes only the number. So the test shows that a node writes at the lake's level and that the fence holds. It cannot show that a later release keeps the earlier formats: each release needs this test against the real previous one.
