@@ -3,8 +3,6 @@ package io.snaproll.sql.bind;
 import static io.snaproll.sql.bind.Datums.createRefusal;
 import static io.snaproll.sql.bind.Datums.requireSupport;
 
-import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Bytes;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.schema.syntax.Operator;
@@ -22,6 +20,7 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The operators, casts and functions that run in the node, by their names and the types that
@@ -220,16 +219,18 @@ final class Functions {
                     TimeFunctions.formatTime(
                         toText(values[1]), firstType, (Long) values[0], zone)));
       }
-      case "lower", "upper" ->
-          createCall(
-              type,
-              operands,
-              (values, _) -> {
-                String text = toText(values[0]);
-                requireSupport(CharMatcher.ascii().matchesAllOf(text), "the case of this text");
-                return Values.ofText(
-                    name.equals("lower") ? Ascii.toLowerCase(text) : Ascii.toUpperCase(text));
-              });
+      case "lower", "upper" -> {
+        // The engine's collation, C.UTF-8, has Unicode's mapping of single code points.
+        IntUnaryOperator mapping =
+            name.equals("lower") ? Character::toLowerCase : Character::toUpperCase;
+        yield createCall(
+            type,
+            operands,
+            (values, _) -> {
+              int[] codePoints = toText(values[0]).codePoints().map(mapping).toArray();
+              return Values.ofText(new String(codePoints, 0, codePoints.length));
+            });
+      }
       default -> throw createRefusal("function " + name);
     };
   }

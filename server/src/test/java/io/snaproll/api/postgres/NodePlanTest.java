@@ -17,6 +17,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -158,6 +159,25 @@ class NodePlanTest {
       assertThat(
               query(connection, "SELECT MAX(day + 3000000)::text FROM daily WHERE sale_count > 0"))
           .containsExactly("10240-10-26");
+    }
+  }
+
+  /** This fails once the JDK and PostgreSQL have versions of Unicode that differ in a case. */
+  @Test
+  void mapsTheCaseOfEveryCodePointAsPostgresDoes() throws SQLException {
+    String sql = "SELECT upper(t), lower(t) FROM (SELECT ?::text AS t) c";
+    try (Connection actual = SqlNode.connect(shardedPort, "");
+        Connection expected = postgres.connect("")) {
+      long firstRunCount = shardedService.getEngineRunCount();
+      for (int start = 1; start < 0x20000; start += 0x4000) {
+        int[] codePoints =
+            IntStream.range(start, start + 0x4000)
+                .filter(point -> Character.getType(point) != Character.SURROGATE)
+                .toArray();
+        String text = new String(codePoints, 0, codePoints.length);
+        assertThat(query(actual, sql, text)).isEqualTo(query(expected, sql, text));
+      }
+      assertThat(shardedService.getEngineRunCount()).isEqualTo(firstRunCount);
     }
   }
 
