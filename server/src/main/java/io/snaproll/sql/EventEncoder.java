@@ -16,6 +16,7 @@ import io.snaproll.sql.value.Times;
 import io.snaproll.sql.value.Values;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 
@@ -27,6 +28,8 @@ import tools.jackson.core.io.JsonStringEncoder;
 public final class EventEncoder {
   /** The output doubles, and is copied at the end. */
   private static final int BYTES_PER_OUTPUT_BYTE = 3;
+
+  private static final Pattern EXPONENT = Pattern.compile("[\\d.][eE][+-]?\\d");
 
   private final EventTarget target;
   private final SessionZone zone;
@@ -87,7 +90,12 @@ public final class EventEncoder {
   void addRows(List<ResultColumn> columns, RowSet rows) {
     for (int row = 0; row < rows.rowCount(); row++) {
       for (int column = 0; column < columns.size(); column++) {
-        addValue(column, columns.get(column).type(), rows.getValue(row, column));
+        ResultColumn source = columns.get(column);
+        Object value = rows.getValue(row, column);
+        if (source.field().typeOid() == ParameterType.CHAR.oid() && value instanceof String text) {
+          value = Values.trimPadding(Values.ofText(text));
+        }
+        addValue(column, source.type(), value);
       }
       endRow();
     }
@@ -100,7 +108,8 @@ public final class EventEncoder {
   private void appendValue(SqlType columnType, SqlType type, @Nullable Object value) {
     switch (value) {
       case null -> line.append("null");
-      case String text when type == SqlType.ENCODED || type == SqlType.DOUBLE ->
+      case String text
+          when type == SqlType.ENCODED || type == SqlType.DOUBLE || type == SqlType.INTERVAL ->
           appendValue(columnType, SqlType.TEXT, Values.ofText(text));
       case String text -> appendValue(columnType, type, Values.parse(type, text, zone));
       case Long key when type == SqlType.DOUBLE ->
@@ -111,11 +120,18 @@ public final class EventEncoder {
       case Object _ when columnType == SqlType.TEXT ->
           appendString(Values.format(type, value, zone));
       case DimensionValue text -> {
+        String spelling = new String(text.text(), UTF_8);
+        // The shortest text of a large float has other digits than its value.
+        if (columnType.isInteger() && EXPONENT.matcher(spelling).find()) {
+          throw SqlState.INVALID_TEXT_REPRESENTATION.createError(
+              "%s has an exponent, and may not be exact; cast it to %s"
+                  .formatted(ValueText.quote(spelling), columnType));
+        }
         SqlType widest =
             columnType.isInteger()
                 ? SqlType.NUMERIC
                 : columnType == SqlType.DATE ? SqlType.TIMESTAMP : columnType;
-        appendValue(columnType, widest, Values.parse(widest, new String(text.text(), UTF_8), zone));
+        appendValue(columnType, widest, Values.parse(widest, spelling, zone));
       }
       case Object _ when !type.isComparableWith(columnType) ->
           throw SqlState.DATATYPE_MISMATCH.createError(

@@ -10,6 +10,7 @@ import io.snaproll.sql.error.SqlState;
 import io.snaproll.sql.value.EncodedValue;
 import io.snaproll.sql.value.SessionZone;
 import io.snaproll.sql.value.SqlType;
+import io.snaproll.sql.value.Values;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,7 +79,9 @@ record InsertPlan(EventTarget target, List<List<@Nullable Term>> rows, String qu
         && cast.getOperand(1).equals(new Expression.TypeName("varchar", List.of(), false))) {
       return compiler.compileValue(cast.getOperand(0)).castTo(SqlType.TEXT);
     }
-    return compiler.compileValue(value);
+    Term term = compiler.compileValue(value);
+    Planner.requireTile(term.type() != SqlType.INTERVAL);
+    return term;
   }
 
   /** Reads the parameters that Bind has left as text, or throws the reason why it cannot. */
@@ -93,6 +96,9 @@ record InsertPlan(EventTarget target, List<List<@Nullable Term>> rows, String qu
                   .formatted(i + 1, types.get(i).type()));
         }
         decoded.set(i, types.get(i).parseValue(UTF_8.decode(bytes.duplicate()).toString(), zone));
+      }
+      if (types.get(i).isChar()) {
+        decoded.set(i, Values.trimPadding(decoded.get(i)));
       }
     }
     return decoded;

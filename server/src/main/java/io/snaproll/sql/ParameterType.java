@@ -1,9 +1,12 @@
 package io.snaproll.sql;
 
+import io.snaproll.schema.ValueText;
 import io.snaproll.sql.error.SqlException;
+import io.snaproll.sql.error.SqlState;
 import io.snaproll.sql.value.EncodedValue;
 import io.snaproll.sql.value.SessionZone;
 import io.snaproll.sql.value.SqlType;
+import io.snaproll.sql.value.Times;
 import io.snaproll.sql.value.Values;
 import java.util.List;
 import java.util.Set;
@@ -62,6 +65,19 @@ public record ParameterType(SqlType type, boolean isArray, int oid) {
     } catch (SqlException e) {
       return EncodedValue.ofText(text);
     }
+  }
+
+  /** Like {@link #parseOrEncode}, but refuses a time that PostgreSQL would round or truncate. */
+  public Object parseForInsert(String text, SessionZone zone) {
+    if (isArray || !type.isTemporal()) {
+      return parseOrEncode(text, zone);
+    }
+    if (type == SqlType.DATE
+        && (Long) Values.parse(SqlType.TIMESTAMP, text) % Times.MICROS_PER_DAY != 0) {
+      throw SqlState.INVALID_DATETIME_FORMAT.createError(
+          "a date cannot hold the time of day of " + ValueText.quote(text));
+    }
+    return parseValue(text, zone);
   }
 
   Object parseValue(String text, SessionZone zone) {

@@ -235,6 +235,11 @@ public final class Prepared {
     return isSelect() || statement instanceof Statement.InsertValues;
   }
 
+  public boolean isInsert() {
+    return statement instanceof Statement.InsertValues
+        || findDestination() instanceof Statement.ToTable;
+  }
+
   public boolean isSelect() {
     return statement instanceof Statement.Read;
   }

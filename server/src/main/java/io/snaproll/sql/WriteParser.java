@@ -65,7 +65,48 @@ final class WriteParser {
     }
     StatementText query = StatementParser.sliceQuery(text, tokens);
     checkClauses(query.tokens());
-    return new Statement.Insert(name, tryParseValues(query), StatementParser.getSource(query));
+    return new Statement.Insert(name, tryParseValues(query), formatEngineQuery(query));
+  }
+
+  /**
+   * Casts each value to text if {@code query} is a VALUES list of several rows. As a query it would
+   * convert the values of a column to their common type, such as {@code '007'} to an integer, where
+   * an INSERT converts each to the column's.
+   */
+  private static String formatEngineQuery(StatementText query) {
+    List<Token> tokens = query.tokens();
+    while (tokens.getFirst().is("(") && tokens.getLast().is(")") && tokens.size() > 2) {
+      tokens = tokens.subList(1, tokens.size() - 1);
+    }
+    if (!tokens.getFirst().is("values")) {
+      return StatementParser.getSource(query);
+    }
+    StringBuilder sql = new StringBuilder();
+    int copiedLength = tokens.getFirst().start();
+    int rowCount = 0;
+    int depth = 0;
+    for (Token token : tokens.subList(1, tokens.size())) {
+      boolean opens = token.is("(") || token.is("[");
+      boolean closes = token.is(")") || token.is("]");
+      String replacement = null;
+      if (depth == 0 && token.is("(")) {
+        rowCount++;
+        replacement = "((";
+      } else if (depth == 0 && !token.is(",")) {
+        // With ORDER BY, LIMIT or UNION it is a query in PostgreSQL too.
+        return StatementParser.getSource(query);
+      } else if (depth == 1 && (token.is(")") || token.is(","))) {
+        replacement = closes ? ")::text)" : ")::text,(";
+      }
+      if (replacement != null) {
+        sql.append(query.script(), copiedLength, token.start()).append(replacement);
+        copiedLength = token.end();
+      }
+      depth += opens ? 1 : closes ? -1 : 0;
+    }
+    return rowCount > 1 && copiedLength == tokens.getLast().end() && depth == 0
+        ? sql.toString()
+        : StatementParser.getSource(query);
   }
 
   private static void checkClauses(List<Token> tokens) {

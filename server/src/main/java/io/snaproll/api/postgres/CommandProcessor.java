@@ -358,7 +358,9 @@ final class CommandProcessor {
         SqlMemory.estimateDecodedBytes(byteCount)
             + (prepared == null ? 0 : prepared.getSizeBytes()),
         () -> {
-          List<@Nullable Object> parameters = readParameters(message, statement.parameterTypes());
+          List<@Nullable Object> parameters =
+              readParameters(
+                  message, statement.parameterTypes(), prepared != null && prepared.isInsert());
           List<ResultColumn> columns = listColumns(statement);
           boolean[] isBinary = expandFormats(message.readFormats(), columns.size());
           message.expectEnd();
@@ -392,7 +394,8 @@ final class CommandProcessor {
             });
   }
 
-  private List<@Nullable Object> readParameters(MessageReader message, List<ParameterType> types) {
+  private List<@Nullable Object> readParameters(
+      MessageReader message, List<ParameterType> types, boolean isInserted) {
     boolean[] isBinary = expandFormats(message.readFormats(), types.size());
     int count = message.readUnsignedShort();
     if (count != types.size()) {
@@ -402,7 +405,8 @@ final class CommandProcessor {
     List<@Nullable Object> parameters = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       parameters.add(
-          ParameterDecoder.readField(types.get(i), isBinary[i], session.getZone(), message));
+          ParameterDecoder.readField(
+              types.get(i), isBinary[i], isInserted, session.getZone(), message));
     }
     return parameters;
   }

@@ -76,7 +76,9 @@ final class CopyDecoder {
       for (int column = 0; column < fieldCount; column++) {
         ParameterType type = new ParameterType(encoder.getType(column), false);
         encoder.addValue(
-            column, type.type(), ParameterDecoder.readField(type, true, SessionZone.UTC, reader));
+            column,
+            type.type(),
+            ParameterDecoder.readField(type, true, true, SessionZone.UTC, reader));
       }
       encoder.endRow();
     }

@@ -20,7 +20,11 @@ final class ParameterDecoder {
 
   /** Reads a length and a value. */
   static @Nullable Object readField(
-      ParameterType type, boolean isBinary, SessionZone zone, MessageReader reader) {
+      ParameterType type,
+      boolean isBinary,
+      boolean isInserted,
+      SessionZone zone,
+      MessageReader reader) {
     int byteCount = reader.readInt();
     if (byteCount == -1) {
       return null;
@@ -29,7 +33,8 @@ final class ParameterDecoder {
       return new EncodedValue(ByteBuffer.wrap(reader.readBytes(byteCount)), isBinary);
     }
     if (!isBinary) {
-      return type.parseOrEncode(reader.readText(byteCount), zone);
+      String text = reader.readText(byteCount);
+      return isInserted ? type.parseForInsert(text, zone) : type.parseOrEncode(text, zone);
     }
     MessageReader field = reader.readSlice(byteCount);
     try {

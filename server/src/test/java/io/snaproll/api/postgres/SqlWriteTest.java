@@ -113,12 +113,55 @@ class SqlWriteTest {
   }
 
   @Test
+  void convertsEachValueToItsColumnWhateverTheOtherRowsHave() throws SQLException {
+    try (Connection actual = node.connect();
+        Connection expected = postgres.connect("")) {
+      for (Connection connection : List.of(actual, expected)) {
+        for (String rows :
+            List.of(
+                "note) VALUES (%1$d, 1, 1, '007'), (%1$d, 2, 1, length('a'))",
+                "note) (VALUES (%1$d, 3, 1, '1.50e1'), (%1$d, 4, 1, (ARRAY[1.5, 2])[1]))",
+                "note) VALUES (%1$d, 5, 1, 1), (%1$d, 6, 1, md5('a')), (%1$d, 7, 1, NULL)",
+                "price) VALUES (%1$d, 8, 1, 999999.99), (%1$d, 9, 1, 2::float4)",
+                "time) VALUES (%1$d, 10, 1, '2027-01-05 10:00+05'), (%1$d, 11, 1, make_date(2027,"
+                    + " 1, 1))",
+                "note) VALUES (%1$d, 12, 1, 'b'), (%1$d, 13, 1, 'a') ORDER BY 4 LIMIT 1",
+                "note) VALUES (%d, 14, 1, INTERVAL '1 day')",
+                "note) VALUES (%d, 15, 1, 'a'::char(4))")) {
+          query(connection, "INSERT INTO items (batch, id, version, " + rows.formatted(batch));
+        }
+      }
+      assertThat(readStored(actual)).hasSize(14).isEqualTo(readStored(expected));
+    }
+  }
+
+  @Test
+  void refusesAParameterThatPostgresWouldTruncate() throws SQLException {
+    try (Connection connection = SqlNode.connect(node.port, "stringtype=unspecified")) {
+      for (String note : List.of("'a'", "md5('a')")) {
+        String insert = "INSERT INTO items VALUES (?, 1, 1, " + note + ", 1, ?, ?)";
+        assertThatThrownBy(() -> query(connection, insert, batch, "2027-01-05 10:00", "2027-01-05"))
+            .hasMessageContaining("time of day");
+        assertThatThrownBy(
+                () -> query(connection, insert, batch, "2027-01-05", "2027-01-05 10:00:00.1234567"))
+            .hasMessageContaining("1234567");
+        assertThat(readIds(connection)).isEmpty();
+      }
+      query(connection, "INSERT INTO items VALUES (?, 1, 1, 'a', 1, ?)", batch, "2027-01-05 +01");
+      assertThat(query(connection, "SELECT day FROM stored WHERE batch = ?", batch))
+          .containsExactly("2027-01-05");
+    }
+  }
+
+  @Test
   void refusesAValueThatItsColumnCannotHoldExactly() throws SQLException {
     try (Connection connection = node.connect()) {
       String prefix =
           "INSERT INTO items VALUES (%1$d, 1, 1, 'a', 1, NULL), (%1$d, ".formatted(batch);
       assertRefused(connection, prefix + "2, 1, 'a', 1.005, NULL)", "22023", "row 2: column price");
       assertRefused(connection, prefix + "2.5, 1, 'a', 1, NULL)", "22023", "column id");
+      assertRefused(
+          connection, prefix + "123456792::float4, 1, 'a', 1, NULL)", "22P02", "exponent");
       assertRefused(connection, prefix + "2, 1, 'a', '1,000', NULL)", "22P02", "column price");
       assertRefused(connection, prefix + "2, 1, 'a', 0.1::float8 + 0.2, NULL)", "22023", "price");
       assertRefused(
