@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,12 +28,19 @@ public record ClaimMapping(
   public static final ClaimMapping DEFAULT =
       new ClaimMapping("role", Map.of(), "filter", null, "sub");
 
+  /** OAuth separates their values by spaces. In any other claim a space is part of a name. */
+  private static final Set<String> SCOPE_CLAIMS = Set.of("scope", "scp");
+
   /** Throws an IllegalArgumentException unless the claims describe exactly one caller. */
   Caller readCaller(Map<String, Object> claims) {
     AccessRole role = readRole(findClaim(claims, roleClaim));
     String subject = readText(claims, subjectClaim);
     String filter =
         filterColumn == null || role == AccessRole.SELLER ? readText(claims, filterClaim) : null;
+    checkArgument(
+        filter != null || role != AccessRole.SELLER,
+        "role seller needs a filter in the claim %s",
+        filterClaim);
     if (filter != null && filterColumn != null) {
       filter = filterColumn + "=" + filter;
     }
@@ -42,13 +50,14 @@ public record ClaimMapping(
         filter == null ? null : RowFilter.parse(filter));
   }
 
-  /** A provider lists groups that mean nothing here too, or separates scopes by spaces. */
+  /** A provider also lists groups that mean nothing here. */
   private AccessRole readRole(@Nullable Object claim) {
     List<?> values =
         switch (claim) {
           case List<?> list -> list;
-          case String text when rolesByValue.containsKey(text) -> List.of(text);
-          case String text -> Splitter.on(' ').splitToList(text);
+          case String text when SCOPE_CLAIMS.contains(roleClaim) ->
+              Splitter.on(' ').splitToList(text);
+          case String text -> List.of(text);
           case null, default -> List.of();
         };
     List<AccessRole> roles =
@@ -67,10 +76,11 @@ public record ClaimMapping(
   }
 
   private static @Nullable String readText(Map<String, Object> claims, String name) {
-    Object value = findClaim(claims, name);
+    Object claim = findClaim(claims, name);
+    Object value = claim instanceof List<?> list && list.size() == 1 ? list.getFirst() : claim;
     checkArgument(
         value == null || value instanceof String || value instanceof Long,
-        "the claim %s must be a string or an integer",
+        "the claim %s must be one string or an integer",
         name);
     return Objects.toString(value, null);
   }
@@ -79,9 +89,11 @@ public record ClaimMapping(
     if (claims.containsKey(name)) {
       return claims.get(name);
     }
-    int index = name.indexOf('.');
-    return index >= 0 && claims.get(name.substring(0, index)) instanceof Map<?, ?> nested
-        ? findClaim(nested, name.substring(index + 1))
-        : null;
+    for (int index = name.indexOf('.'); index >= 0; index = name.indexOf('.', index + 1)) {
+      if (claims.get(name.substring(0, index)) instanceof Map<?, ?> nested) {
+        return findClaim(nested, name.substring(index + 1));
+      }
+    }
+    return null;
   }
 }

@@ -111,9 +111,10 @@ record ErrorCounts(
     if (rankLimitCount != 0) {
       throw new RequestException(
           ErrorCode.VIEW_OVERFLOW,
-          ("view=%s has no exact value at snapshot=%d: a partition of a window function has over"
-                  + " %d ranked rows; replace the view, and bound the rank in an enclosing query,"
-                  + " as in WHERE rank <= 10")
+          ("view=%s has no exact value at snapshot=%d: a partition of a window function has over %d"
+               + " ranked rows; replace the view, and bound the rank in an enclosing query, as in"
+               + " WHERE rank <= 10; if that many rows tie, order by more values, or use"
+               + " ROW_NUMBER")
               .formatted(view.name(), snapshotId, ViewPlan.Rank.DEFAULT_MAX_ROW_COUNT));
     }
     if (overflowCount != 0) {

@@ -63,8 +63,8 @@ final class IdentityProviderTest {
       textBlock =
           """
           'realm':{'groups':['x',7,'cn=bi,o=x']},'email':'auth0|a/b%'        ; analyst/auth0|a%2Fb%25
-          'realm':{'groups':'openid cn=bi,o=x'},'https://example.com/seller':1 ; analyst/default
-          'realm':{'groups':'shop owners'},'https://example.com/seller':42   ; seller/seller_id=42
+          'realm':{'groups':'cn=bi,o=x'},'https://example.com/seller':1 ; analyst/default
+          'realm':{'groups':'shop owners'},'https://example.com/seller':[42] ; seller/seller_id=42
           'realm.groups':['shop owners'],'https://example.com/seller':'a=b'  ; seller/seller_id=a=b
           """)
   void mapsClaimsToAPrincipal(String claims, String expected) throws Exception {
@@ -80,6 +80,7 @@ final class IdentityProviderTest {
       quoteCharacter = '"',
       textBlock =
           """
+          'realm':{'groups':'former cn=bi,o=x'}                              ; names no known role
           'realm':{'groups':['admin']},'role':'admin'                        ; names no known role
           'realm':{'groups':['shop owners','cn=bi,o=x']}                     ; names several roles
           'realm':{'groups':['shop owners']},'filter':'seller_id=1'          ; needs a filter
@@ -130,6 +131,15 @@ final class IdentityProviderTest {
         Base64URL.encode(header.replace('\'', '"')) + token.substring(token.indexOf('.'));
 
     assertRefused(createAuthenticator(ClaimMapping.DEFAULT), edited, "token");
+  }
+
+  @Test
+  void splitsScopesAndFindsAFieldOfANamespacedClaim() throws Exception {
+    ClaimMapping mapping = new ClaimMapping("scope", Map.of(), "https://a.com/app.id", "id", "sub");
+    String claims = "{" + VALID_CLAIMS + ",'scope':'openid seller','https://a.com/app':{'id':7}}";
+
+    assertThat(createAuthenticator(mapping).authenticate(signClaims(claims, key)).getPrincipal())
+        .hasToString("seller/id=7");
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
@@ -44,17 +45,22 @@ final class AvroReader {
   private static final int FLOAT_DIGIT_COUNT = 6;
 
   private final BinaryDecoder decoder;
+  private final Predicate<String> isReadField;
   private final int length;
   private int valueCount;
 
-  private AvroReader(byte[] data, int offset) {
+  private AvroReader(byte[] data, int offset, Predicate<String> isReadField) {
+    this.isReadField = isReadField;
     length = data.length - offset;
     decoder = DecoderFactory.get().binaryDecoder(data, offset, length, null);
   }
 
-  /** Throws an IllegalArgumentException unless the bytes from {@code offset} are one datum. */
-  static JsonNode readDatum(Schema schema, byte[] data, int offset) {
-    AvroReader reader = new AvroReader(data, offset);
+  /**
+   * Throws an IllegalArgumentException unless the bytes from {@code offset} are one datum. A field
+   * that has been renamed gets that of its aliases which {@code isReadField}.
+   */
+  static JsonNode readDatum(Schema schema, byte[] data, int offset, Predicate<String> isReadField) {
+    AvroReader reader = new AvroReader(data, offset, isReadField);
     try {
       JsonNode datum = reader.readValue(schema, 0);
       checkArgument(reader.decoder.isEnd(), "bytes follow the datum");
@@ -93,7 +99,7 @@ final class AvroReader {
       case RECORD -> {
         ObjectNode record = NODES.objectNode();
         for (Schema.Field field : schema.getFields()) {
-          record.set(field.name(), readValue(field.schema(), depth + 1));
+          record.set(selectName(schema, field), readValue(field.schema(), depth + 1));
         }
         yield record;
       }
@@ -116,6 +122,15 @@ final class AvroReader {
         yield map;
       }
     };
+  }
+
+  private String selectName(Schema record, Schema.Field field) {
+    return field.aliases().isEmpty() || isReadField.test(field.name())
+        ? field.name()
+        : field.aliases().stream()
+            .filter(alias -> record.getField(alias) == null && isReadField.test(alias))
+            .findFirst()
+            .orElse(field.name());
   }
 
   private byte[] readBytes(long count) throws IOException {
@@ -143,7 +158,9 @@ final class AvroReader {
     Instant instant = Instant.EPOCH.plus(value, unit);
     LocalDateTime time = LocalDateTime.ofInstant(instant, ZoneOffset.UTC);
     if (name.startsWith("time-")) {
-      return NODES.stringNode(DateTimeFormatter.ISO_LOCAL_TIME.format(LocalTime.from(time)));
+      return time.toLocalDate().equals(LocalDate.EPOCH)
+          ? NODES.stringNode(DateTimeFormatter.ISO_LOCAL_TIME.format(LocalTime.from(time)))
+          : NODES.pojoNode("is no time of day");
     }
     return NODES.stringNode(
         name.startsWith("local-")

@@ -369,8 +369,10 @@ final class PartitionReader {
     String reason = failure.detail().replaceFirst("^line \\d+: ", "");
     if (source.format() == Format.JSON && reason.contains("is unknown in table")) {
       return reason
-          + "; add the column, map it with --kafka-field, or start the node with"
-          + " --kafka-skip-unknown";
+          + (source.options().skipsUnknownFields()
+              ? "; it differs from a column only in case, so map it with --kafka-field"
+              : "; add the column, map it with --kafka-field, or start the node with"
+                  + " --kafka-skip-unknown");
     }
     return source.format() == Format.JSON && reason.endsWith("needs a unit")
         ? reason + "; start the node with --kafka-epoch-unit"

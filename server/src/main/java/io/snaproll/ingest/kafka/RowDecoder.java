@@ -33,6 +33,8 @@ public record RowDecoder(
   /** The magic byte 0, and a schema's id. */
   private static final int FRAME_BYTES = 5;
 
+  private static final String DELETED_FIELD = "_deleted";
+
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
@@ -48,7 +50,9 @@ public record RowDecoder(
         checkArgument(isFramed, "the record lacks a schema registry's magic byte 0 and schema id");
         int schemaId = ByteBuffer.wrap(value).getInt(1);
         return mapFields(
-            AvroReader.readDatum(registry.getSchema(schemaId), value, FRAME_BYTES), table);
+            AvroReader.readDatum(
+                registry.getSchema(schemaId), value, FRAME_BYTES, name -> isReadField(table, name)),
+            table);
       }
       byte[] json =
           isFramed && value.length > FRAME_BYTES && value[FRAME_BYTES] == '{'
@@ -70,35 +74,66 @@ public record RowDecoder(
       throw new IllegalArgumentException("expected one object in the record");
     }
     ObjectNode row = MAPPER.createObjectNode();
-    pathsByColumn.forEach(
-        (column, path) -> {
-          JsonNode field = record;
-          for (String name : path) {
-            field = field.isNull() ? field : field.path(name);
-          }
-          if (!field.isMissingNode()) {
-            row.set(column, field);
-          }
-        });
+    pathsByColumn.forEach((column, path) -> copyField(record, path, row, column, table));
     pathsByColumn.values().forEach(path -> removePath(record, path));
     for (Map.Entry<String, JsonNode> field : record.properties()) {
       checkArgument(
           !pathsByColumn.containsKey(field.getKey()),
           "the record has a field %s besides the one that --kafka-field maps to that column",
           field.getKey());
-      row.set(field.getKey(), field.getValue());
-    }
-    for (Map.Entry<String, JsonNode> field : row.properties()) {
-      if (field.getValue() instanceof POJONode || field.getValue().isContainer()) {
-        checkArgument(
-            table.columns().stream().noneMatch(c -> c.name().equalsIgnoreCase(field.getKey())),
-            "the value of column %s %s",
-            field.getKey(),
-            field.getValue() instanceof POJONode reason ? reason.getPojo() : "is nested");
-        field.setValue(MAPPER.nullNode());
-      }
+      addField(row, field.getKey(), field.getValue(), table);
     }
     return MAPPER.writeValueAsBytes(row);
+  }
+
+  private static void copyField(
+      JsonNode record, List<String> path, ObjectNode row, String column, Table table) {
+    if (!isColumn(table, column)) {
+      throw PartitionStoppedException.createUnskippable(
+          "--kafka-field names the column %s, which table %s lacks".formatted(column, table));
+    }
+    JsonNode field = record;
+    for (String name : path) {
+      if (!field.isNull() && !field.isMissingNode()) {
+        checkArgument(
+            field.isObject(),
+            "the path %s of --kafka-field leads through a value that has no fields",
+            String.join(".", path));
+        field = field.path(name);
+      }
+    }
+    if (!field.isMissingNode()) {
+      addField(row, column, field, table);
+    }
+  }
+
+  /** A nested value that no column needs becomes a null, named by the path of its first leaf. */
+  private static void addField(ObjectNode row, String name, JsonNode value, Table table) {
+    if (!(value instanceof POJONode) && !value.isContainer()) {
+      row.set(name, value);
+      return;
+    }
+    checkArgument(
+        !isColumn(table, name),
+        "the value of column %s %s",
+        name,
+        value instanceof POJONode reason ? reason.getPojo() : "is nested");
+    StringBuilder path = new StringBuilder(name);
+    for (JsonNode nested = value; nested.isObject() && !nested.isEmpty(); ) {
+      Map.Entry<String, JsonNode> first = nested.properties().iterator().next();
+      path.append('.').append(first.getKey());
+      nested = first.getValue();
+    }
+    row.putNull(path.toString());
+  }
+
+  private static boolean isColumn(Table table, String name) {
+    return name.equals(DELETED_FIELD) || table.findColumnIndex(name) >= 0;
+  }
+
+  private boolean isReadField(Table table, String name) {
+    return isColumn(table, name)
+        || pathsByColumn.values().stream().anyMatch(path -> path.contains(name));
   }
 
   /** Also removes each parent that is then empty, or that is null. */

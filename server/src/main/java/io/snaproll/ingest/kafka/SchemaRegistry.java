@@ -24,8 +24,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
-import org.apache.avro.SchemaParser;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -92,12 +92,14 @@ public final class SchemaRegistry {
   }
 
   private Schema fetchSchema(int id) throws IOException, InterruptedException {
-    SchemaParser parser = new SchemaParser();
-    return addSchema("/schemas/ids/" + id, parser, new HashSet<>()).mainSchema();
+    // A registry accepts invalid names and defaults, and neither affects how a datum is encoded.
+    Schema.Parser parser =
+        new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
+    return addSchema("/schemas/ids/" + id, parser, new HashSet<>());
   }
 
   /** Parses the schemas that it refers to first. */
-  private SchemaParser.ParseResult addSchema(String path, SchemaParser parser, Set<String> paths)
+  private Schema addSchema(String path, Schema.Parser parser, Set<String> paths)
       throws IOException, InterruptedException {
     JsonNode answer = fetchJson(path);
     String type = answer.path("schemaType").asString("AVRO");

@@ -115,8 +115,8 @@ class RowDecoderTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> decodeRow(decoder, record))
         .withMessageContaining(expected);
-    assertThat(decodeRow(new RowDecoder(registry, Map.of("other", List.of("c"))), record))
-        .isEqualTo("{'other':null}");
+    byte[] other = encodeRecord("{'name':'d','type':" + type + "}", "{'d':" + datum + "}");
+    assertThat(decodeRow(decoder, other)).matches("\\{'d(\\.k)?':null}");
   }
 
   @ParameterizedTest
@@ -128,9 +128,8 @@ class RowDecoderTest {
           {'id':1,'a':{'b':12345678901234567.10}} | {'c':12345678901234567.10,'id':1}
           {'a':null}                              | {'c':null}
           {'id':1}                                | {'id':1}
-          {'a':{'b':1,'other':2}}                 | {'c':1,'a':null}
-          {'a':{'B':1}}                           | {'a':null}
-          {'a':7}                                 | {'a':7}
+          {'a':{'b':1,'other':2}}                 | {'c':1,'a.other':null}
+          {'a':{'B':1}}                           | {'a.B':null}
           """)
   void mapsNestedJsonAndLeavesUnmappedFieldsUnknown(String json, String expected) {
     for (String frame : List.of("", "\0\0\0\0\7")) {
@@ -148,12 +147,32 @@ class RowDecoderTest {
         "{'a':{'b':1},'c':2}",
         "{'id':1} {'id':2}",
         "[1]",
+        "{'a':[{'b':1}]}",
+        "{'id':1,'_deleted':{'boolean':true}}",
         "{'id':1e99999}"
       })
   void refusesAmbiguousJson(String json) {
     assertThatIllegalArgumentException()
         .isThrownBy(
             () -> decodeRow(new RowDecoder(null, PATHS), json.replace('\'', '"').getBytes(UTF_8)));
+  }
+
+  @Test
+  void followsAnAliasAndIgnoresAnInvalidDefault() throws IOException {
+    byte[] record =
+        encodeRecord(
+            "{'name':'renamed','aliases':['c'],'type':'string','default':null}", "{'renamed':'x'}");
+
+    assertThat(decodeRow(new RowDecoder(registry, Map.of()), record)).isEqualTo("{'c':'x'}");
+  }
+
+  @Test
+  void mappingToAMissingColumnStopsWithoutDroppingRecords() {
+    RowDecoder decoder = new RowDecoder(null, Map.of("absent", List.of("a")));
+
+    assertThatThrownBy(() -> decodeRow(decoder, "{}".getBytes(UTF_8)))
+        .isInstanceOfSatisfying(
+            PartitionStoppedException.class, e -> assertThat(e.isSkippable()).isFalse());
   }
 
   @Test
@@ -203,16 +222,17 @@ class RowDecoderTest {
     }
   }
 
-  /** Registers the schema as id 7. {@code datum} is in Avro's JSON encoding. */
+  /** Registers the schema under a new id. {@code datum} is in Avro's JSON encoding. */
   private byte[] encodeRecord(String fields, String datum) throws IOException {
     String text = "{'type':'record','name':'r','fields':[" + fields + "]}";
-    answersByPath.put("/schemas/ids/7", formatAnswer(text));
-    Schema schema = new Schema.Parser().parse(text.replace('\'', '"'));
+    byte id = (byte) (answersByPath.size() + 1);
+    answersByPath.put("/schemas/ids/" + id, formatAnswer(text));
+    Schema schema = new Schema.Parser().setValidateDefaults(false).parse(text.replace('\'', '"'));
     Object value =
         new GenericDatumReader<>(schema)
             .read(null, DecoderFactory.get().jsonDecoder(schema, datum.replace('\'', '"')));
     ByteArrayOutputStream record = new ByteArrayOutputStream();
-    record.write(new byte[] {0, 0, 0, 0, 7});
+    record.write(new byte[] {0, 0, 0, 0, id});
     new GenericDatumWriter<>(schema)
         .write(value, EncoderFactory.get().directBinaryEncoder(record, null));
     return record.toByteArray();
