@@ -45,11 +45,15 @@ final class LocalFiles {
     try (var requests = new ConcurrentRequests<Boolean>(MAX_CONCURRENT_DOWNLOAD_COUNT)) {
       for (EventSource source : selectDistinctObjects(sources)) {
         Path copy = getCopyPath(source);
-        downloads.add(copy);
+        // Another recompute in this directory, at another snapshot, may have the object.
+        boolean isDownloaded = Files.exists(copy);
+        if (!isDownloaded) {
+          downloads.add(copy);
+        }
         requests.submit(
             () -> {
               Integer checksum =
-                  store.getFile(source.path(), copy)
+                  isDownloaded || store.getFile(source.path(), copy)
                       ? computeChecksum(copies, directory.relativize(copy).toString())
                       : null;
               return requireChecksum(store, source, checksum);
