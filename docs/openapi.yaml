@@ -372,6 +372,24 @@ paths:
               schema: { type: string }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/caller:
+    get:
+      operationId: getCaller
+      summary: Describes the caller, as the node derives it from the token.
+      responses:
+        "200":
+          description: The caller.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [role, subject, filter]
+                properties:
+                  role: { type: string, enum: [admin, writer, analyst, seller, metrics] }
+                  subject: { type: string }
+                  filter: { type: [string, "null"] }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/views:
     get:
       operationId: listViews

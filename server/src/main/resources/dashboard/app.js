@@ -21,12 +21,14 @@ import {
   getClaims,
   getLostSnapshotId,
   getToken,
+  needsMappedClaims,
   removeToken,
+  setMappedClaims,
   storeToken,
   takeCallerChange,
   takeSignOutReason,
 } from "./session.js";
-import { RefusalError } from "./transport.js";
+import { fetchJson, RefusalError } from "./transport.js";
 
 /** @import { Route, ViewName } from "./route.js" */
 
@@ -65,6 +67,7 @@ const VIEWS = {
   health: healthView,
 };
 const AGE_REFRESH_MILLIS = 250;
+const CALLER_RETRY_MILLIS = 2_000;
 
 let selection = createSelection();
 /** @type {ViewName | null} */
@@ -110,9 +113,38 @@ function navigateTo(url) {
 function openRoute() {
   selection.controller.abort();
   selection = createSelection();
+  if (needsMappedClaims()) {
+    void loadMappedClaims(selection.controller.signal);
+    return;
+  }
+  if (getToken() !== null && takeCallerChange()) {
+    history.replaceState(null, "", formatRoute({ ...readRoute(), currency: null }));
+  }
   setText("download-status", "");
   renderLoadingRoute(readRoute());
   void pollSelection(selection);
+}
+
+/**
+ * Opens the route once the node has described the caller.
+ * @param {AbortSignal} signal
+ */
+async function loadMappedClaims(signal) {
+  hideScreen("loading");
+  getElement("sign-out").hidden = false;
+  while (!signal.aborted) {
+    try {
+      const claims = await fetchJson("v1/caller", signal);
+      signal.throwIfAborted();
+      setMappedClaims(claims);
+      openRoute();
+    } catch (error) {
+      if (!signal.aborted) {
+        handleFailure(/** @type {Error} */ (error));
+        await new Promise((resolve) => setTimeout(resolve, CALLER_RETRY_MILLIS));
+      }
+    }
+  }
 }
 
 /** @param {Route} route */
@@ -252,9 +284,6 @@ getElement("sign-in").addEventListener("submit", (event) => {
   const input = getElementOfType("token", HTMLInputElement);
   if (storeToken(input.value.trim())) {
     input.value = "";
-    if (takeCallerChange()) {
-      history.replaceState(null, "", formatRoute({ ...readRoute(), currency: null }));
-    }
     openRoute();
   } else {
     setText("sign-in-error", "This is not a token. Paste all three parts, with the dots.");

@@ -1,6 +1,7 @@
 /**
  * What a tab keeps across reloads: the bearer token and the highest snapshot id that it has seen.
- * The token's claims only choose what to offer; the node enforces them.
+ * The token's claims only choose what to offer; the node enforces them. Only the node can map the
+ * claims of an identity provider's token, so each document asks it.
  */
 
 const TOKEN_KEY = "token";
@@ -9,10 +10,13 @@ const PREVIOUS_CALLER_KEY = "previous-caller";
 // Another lake at the same address, such as the next demo, has its own snapshot ids.
 const MIN_SNAPSHOT_KEY = `min-snapshot-${document.body.dataset.lakeKey}`;
 
-/** @typedef {{ role: string, filter?: string, exp?: number }} Claims */
+/** @typedef {{ role: string, filter?: string | null, exp?: number }} Claims */
 
 /** @type {bigint | null} */
 let lostSnapshotId = null;
+
+/** @type {Claims | null} */
+let mappedClaims = null;
 
 export function getToken() {
   return sessionStorage.getItem(TOKEN_KEY);
@@ -23,15 +27,26 @@ export function getToken() {
  * @returns {Claims}
  */
 export function getClaims() {
-  return parseClaims(getToken() ?? "") ?? { role: "admin" };
+  return { role: "admin", ...parseToken(getToken() ?? "")?.claims, ...mappedClaims };
+}
+
+/** While this is true, the role and the filter of `getClaims` mean nothing. */
+export function needsMappedClaims() {
+  const token = parseToken(getToken() ?? "");
+  return token !== null && token.algorithm !== "HS256" && mappedClaims === null;
+}
+
+/** @param {Claims} claims the answer of `GET /v1/caller` */
+export function setMappedClaims(claims) {
+  mappedClaims = claims;
 }
 
 /**
- * Keeps `token` and returns true, unless it is not a JWT with a role.
+ * Keeps `token` and returns true, unless it is not a JWT.
  * @param {string} token
  */
 export function storeToken(token) {
-  const isWellFormed = parseClaims(token) !== null;
+  const isWellFormed = parseToken(token) !== null;
   if (isWellFormed) {
     sessionStorage.setItem(TOKEN_KEY, token);
   }
@@ -89,16 +104,20 @@ export function getLostSnapshotId() {
 
 /**
  * @param {string} token
- * @returns {Claims | null}
+ * @returns {{ algorithm: string, claims: Partial<Claims> } | null}
  */
-function parseClaims(token) {
-  const payload = /^[\w-]+\.([\w-]+)\.[\w-]+$/.exec(token)?.[1] ?? "";
+function parseToken(token) {
+  const [, header = "", payload = ""] = /^([\w-]+)\.([\w-]+)\.[\w-]+$/.exec(token) ?? [];
   try {
-    const binary = atob(payload.replaceAll("-", "+").replaceAll("_", "/"));
-    const bytes = Uint8Array.from(binary, (character) => character.charCodeAt(0));
-    const claims = JSON.parse(new TextDecoder().decode(bytes));
-    return typeof claims.role === "string" ? claims : null;
+    return { algorithm: decodeJson(header).alg, claims: decodeJson(payload) };
   } catch {
     return null;
   }
+}
+
+/** @param {string} text in base64url */
+function decodeJson(text) {
+  const binary = atob(text.replaceAll("-", "+").replaceAll("_", "/"));
+  const bytes = Uint8Array.from(binary, (character) => character.charCodeAt(0));
+  return JSON.parse(new TextDecoder().decode(bytes));
 }

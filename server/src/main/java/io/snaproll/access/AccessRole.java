@@ -4,6 +4,7 @@ import static io.snaproll.access.Permission.EXPLAIN;
 import static io.snaproll.access.Permission.LIST_TAGS;
 import static io.snaproll.access.Permission.PIN;
 import static io.snaproll.access.Permission.QUERY;
+import static io.snaproll.access.Permission.READ_CALLER;
 import static io.snaproll.access.Permission.READ_METRICS;
 import static io.snaproll.access.Permission.READ_ROWS;
 import static io.snaproll.access.Permission.READ_SOURCES;
@@ -17,12 +18,20 @@ import java.util.Set;
 /** The role of a token. A new {@link Permission} belongs to ADMIN alone until it is listed here. */
 public enum AccessRole {
   ADMIN(EnumSet.allOf(Permission.class)),
-  WRITER(EnumSet.of(WRITE_EVENTS, READ_STATUS)),
+  WRITER(EnumSet.of(READ_CALLER, WRITE_EVENTS, READ_STATUS)),
   ANALYST(
       EnumSet.of(
-          QUERY, READ_ROWS, EXPLAIN, PIN, LIST_TAGS, READ_STATUS, READ_METRICS, READ_SOURCES)),
-  SELLER(EnumSet.of(QUERY, PIN)),
-  METRICS(EnumSet.of(READ_METRICS));
+          READ_CALLER,
+          QUERY,
+          READ_ROWS,
+          EXPLAIN,
+          PIN,
+          LIST_TAGS,
+          READ_STATUS,
+          READ_METRICS,
+          READ_SOURCES)),
+  SELLER(EnumSet.of(READ_CALLER, QUERY, PIN)),
+  METRICS(EnumSet.of(READ_CALLER, READ_METRICS));
 
   @SuppressWarnings("ImmutableEnumChecker") // Never modified.
   private final Set<Permission> permissions;

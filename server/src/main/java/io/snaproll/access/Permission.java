@@ -2,6 +2,7 @@ package io.snaproll.access;
 
 /** An operation that an {@link AccessRole} may be granted. */
 public enum Permission {
+  READ_CALLER("read its own role"),
   QUERY("query views"),
   READ_ROWS("read the rows of tables"),
   EXPLAIN("read the plans of views"),

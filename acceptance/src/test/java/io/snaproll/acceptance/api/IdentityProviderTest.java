@@ -2,8 +2,9 @@ package io.snaproll.acceptance.api;
 
 import static io.snaproll.acceptance.Fixtures.assertProblem;
 import static io.snaproll.acceptance.Fixtures.commitOrders;
-import static io.snaproll.acceptance.Fixtures.formatJson;
 import static io.snaproll.acceptance.Fixtures.formatOrder;
+import static io.snaproll.acceptance.ProviderTokens.formatKeySet;
+import static io.snaproll.acceptance.ProviderTokens.signToken;
 import static io.snaproll.acceptance.harness.Waiting.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,24 +16,17 @@ import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Node;
 import io.snaproll.acceptance.harness.Response;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
-import java.security.Signature;
-import java.security.interfaces.RSAPublicKey;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.Arrays;
-import java.util.Base64;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
@@ -132,37 +126,5 @@ class IdentityProviderTest {
       return client.sendRequest(
           method, path, BodyPublishers.noBody(), Map.of(), Duration.ofSeconds(30));
     }
-  }
-
-  private static String formatKeySet(KeyPair pair) {
-    RSAPublicKey key = (RSAPublicKey) pair.getPublic();
-    return formatJson(
-        "{'keys':[{'kty':'RSA','use':'sig','kid':'%d','n':'%s','e':'AQAB'}]}",
-        key.hashCode(), encodeModulus(key.getModulus()));
-  }
-
-  private static String signToken(KeyPair key, String claims) throws GeneralSecurityException {
-    String header =
-        formatJson("{'alg':'RS256','typ':'at+jwt','kid':'%d'}", key.getPublic().hashCode());
-    String payload =
-        formatJson(
-            "{'iss':'https://login.example.com/','aud':['other','tiles'],'exp':%d,%s}",
-            Instant.now().getEpochSecond() + 3_600, claims);
-    String content =
-        encodeBytes(header.getBytes(UTF_8)) + "." + encodeBytes(payload.getBytes(UTF_8));
-    Signature signature = Signature.getInstance("SHA256withRSA");
-    signature.initSign(key.getPrivate());
-    signature.update(content.getBytes(UTF_8));
-    return content + "." + encodeBytes(signature.sign());
-  }
-
-  /** The first byte is only the sign. */
-  private static String encodeModulus(BigInteger modulus) {
-    byte[] bytes = modulus.toByteArray();
-    return encodeBytes(Arrays.copyOfRange(bytes, 1, bytes.length));
-  }
-
-  private static String encodeBytes(byte[] bytes) {
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
   }
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
+import io.snaproll.acceptance.ProviderTokens;
 import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Launcher;
@@ -18,6 +19,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -36,12 +40,13 @@ class DashboardInteractionTest {
   @AutoClose private static Cluster cluster;
   private static HttpServer portal;
   private static Path secretFile;
+  private static KeyPair providerKey;
   private static String nodeUrl;
 
   @AutoClose private PageProxy proxy;
 
   @BeforeAll
-  static void startCluster() throws IOException {
+  static void startCluster() throws IOException, GeneralSecurityException {
     browser = new Browser();
     portal =
         HttpServer.create(
@@ -52,10 +57,21 @@ class DashboardInteractionTest {
     portal.start();
     secretFile = Launcher.createRunDirectory("interaction-secret").resolve("secret");
     Files.writeString(secretFile, "interaction".repeat(4));
+    providerKey = KeyPairGenerator.getInstance("RSA").generateKeyPair();
+    Path keyFile =
+        Files.writeString(
+            secretFile.resolveSibling("jwks.json"), ProviderTokens.formatKeySet(providerKey));
     cluster =
         Cluster.builder("interaction")
             .setSecretFile(secretFile)
             .addNodeArguments("--cors-origin", getPortalUrl())
+            .addNodeArguments(
+                "--jwks=" + keyFile,
+                "--token-issuer=https://login.example.com/",
+                "--token-audience=tiles",
+                "--role-claim=groups",
+                "--filter-claim=shop",
+                "--filter-column=seller_id")
             .addNodes(2)
             .startCluster();
     ApiClient admin = cluster.getClient(0);
@@ -113,6 +129,24 @@ class DashboardInteractionTest {
     browser.findElement("#sign-out").click();
     browser.signIn(createSellerToken(secretFile, 43));
     browser.waitUntilTextIs("#net", "€43.00");
+  }
+
+  @Test
+  void providerTokenOpensThePagesOfTheCallerThatTheNodeMapsItTo() throws GeneralSecurityException {
+    browser.openUrl(nodeUrl + "/?currency=USD" + MARCH);
+    browser.signIn(ProviderTokens.signToken(providerKey, "'groups':['staff']"));
+    browser.waitUntilTextContains("#sign-in-error", "does not accept that token");
+    browser.signIn(
+        ProviderTokens.signToken(providerKey, "'groups':['seller'],'shop':43,'role':'admin'"));
+    browser.waitUntilTextIs("#net", "€43.00");
+    assertThat(browser.readTexts("nav a, #title")).containsExactly("Seller", "Views", "Seller 43");
+
+    browser.openUrl(nodeUrl + "/?currency=EUR" + MARCH);
+    browser.waitUntilTextIs("#title, #net", "Seller 43\n€43.00");
+
+    browser.findElement("#sign-out").click();
+    browser.signIn(ProviderTokens.signToken(providerKey, "'groups':['writer']"));
+    browser.waitUntilTextContains("#live-nodes", "1 of");
   }
 
   @Test

@@ -10,6 +10,7 @@ import static io.snaproll.access.Permission.EXPLAIN;
 import static io.snaproll.access.Permission.LIST_TAGS;
 import static io.snaproll.access.Permission.PIN;
 import static io.snaproll.access.Permission.QUERY;
+import static io.snaproll.access.Permission.READ_CALLER;
 import static io.snaproll.access.Permission.READ_METRICS;
 import static io.snaproll.access.Permission.READ_ROWS;
 import static io.snaproll.access.Permission.READ_SOURCES;
@@ -199,6 +200,11 @@ public final class ApiRouter {
                 (request, _) ->
                     ViewEndpoint.listViews(lake.schema(), request.caller(), request.context().get())
                         .toFuture()),
+            new Route(
+                GET,
+                "/v1/caller",
+                READ_CALLER,
+                (request, _) -> CallerEndpoint.describeCaller(request.caller()).toFuture()),
             pageRoute,
             new Route(POST, SQL_PATH, QUERY, (request, _) -> sql.postSql(request)),
             new Route(
