@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A query in which parameters replace the literals that select a shard value or a time, as in
  * {@code seller_id = 42 AND day >= '2027-01-05'}. Many clients send no parameters, and their
  * queries then share one analysis. PostgreSQL types such a parameter as it types the literal, and
- * equal literals become one parameter, so equal expressions stay equal. Immutable.
+ * equal typed literals become one parameter, so equal expressions stay equal. Immutable.
  */
 record QueryTemplate(String text, List<ParameterType> declaredTypes, List<String> literals) {
   private static final int MAX_LITERAL_COUNT = 16;
@@ -63,7 +63,9 @@ record QueryTemplate(String text, List<ParameterType> declaredTypes, List<String
       if (type != null
           && isComparedWith(tokens, first, columnNames)
           && (i + 1 == tokens.size() || TERMINATORS.stream().anyMatch(tokens.get(i + 1)::is))) {
-        String spelling = type.oid() + " " + token.text();
+        // Each use of an untyped literal gets a type of its own, unlike that of a parameter.
+        String spelling =
+            type.oid() + " " + (type.equals(ParameterType.UNKNOWN) ? i : token.text());
         if (!spellings.contains(spelling)) {
           spellings.add(spelling);
           types.add(type);

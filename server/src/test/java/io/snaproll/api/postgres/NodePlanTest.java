@@ -133,6 +133,8 @@ class NodePlanTest {
         "SELECT (seller_id = %1$d), COUNT(*) FROM daily WHERE day < DATE '%2$s' GROUP BY seller_id"
             + " = %1$d",
         "SELECT seller_id = %1$d, COUNT(*) FROM daily WHERE day < '%2$s' GROUP BY seller_id = %1$d",
+        "SELECT COUNT(*) FROM daily a, (SELECT day + TIME '08:00' AS day FROM daily) h WHERE"
+            + " a.seller_id > %1$d AND a.day >= '%2$sT10:00' AND h.day >= '%2$sT10:00'",
         "SELECT COUNT(*) FROM numbers WHERE seller_id = '%d' AND ship_time > '%s'",
         "SELECT COUNT(*) FROM daily WHERE 1 + seller_id = %d AND day::text > '%s' AND day > 'epoch'"
       })
