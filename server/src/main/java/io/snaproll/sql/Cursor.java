@@ -72,7 +72,7 @@ final class Cursor {
     boolean needsOtherRows =
         !fetch.isMove()
             && !Arrays.equals(formats, isBinary)
-            && (result.rows() instanceof EncodedRows || (declaration.isBinary() && !zone.isUtc()));
+            && (result.dependsOnFormats() || (declaration.isBinary() && !zone.isUtc()));
     if (!needsOtherRows) {
       return reader.apply(result, countNeededRows(fetch)).thenApply(_ -> move(fetch));
     }

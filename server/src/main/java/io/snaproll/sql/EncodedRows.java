@@ -18,23 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class EncodedRows implements RowSet {
   private static final int ROW_OVERHEAD_BYTES = 32;
 
-  private final List<byte[]> bodies;
+  private final List<byte[]> bodies = new ArrayList<>();
 
   private String commandTag = "";
-
-  EncodedRows() {
-    this(new ArrayList<>());
-  }
-
-  private EncodedRows(List<byte[]> bodies) {
-    this.bodies = bodies;
-  }
-
-  @Override
-  public EncodedRows slice(int startRow, int endRow, boolean isReversed) {
-    List<byte[]> part = bodies.subList(startRow, endRow);
-    return new EncodedRows(isReversed ? part.reversed() : part);
-  }
 
   /** Adds a row of one column of type text, whose two formats are equal. */
   void addTextRow(String text, WorkLimits limits) {
@@ -55,7 +41,8 @@ public final class EncodedRows implements RowSet {
     bodies.add(ByteBufUtil.getBytes(body));
   }
 
-  public byte[] getBody(int row) {
+  @Override
+  public byte[] findBody(int row) {
     return bodies.get(row);
   }
 
@@ -67,7 +54,7 @@ public final class EncodedRows implements RowSet {
   /** Returns PostgreSQL's text of a value, for columns that were requested as text. */
   @Override
   public @Nullable String getValue(int row, int column) {
-    ByteBuf body = Unpooled.wrappedBuffer(getBody(row)).skipBytes(Short.BYTES);
+    ByteBuf body = Unpooled.wrappedBuffer(findBody(row)).skipBytes(Short.BYTES);
     for (int i = 0; i < column; i++) {
       body.skipBytes(Math.max(0, body.readInt()));
     }

@@ -69,6 +69,7 @@ final class EngineExecution {
   private final ViewReader reader;
   private final RequestContext context;
   private final LongAdder runCount;
+  private UnaryOperator<Query> restriction = UnaryOperator.identity();
   private final List<QueryResult> inputs = new ArrayList<>();
 
   /** What EXPLAIN shows of the reads. */
@@ -86,6 +87,12 @@ final class EngineExecution {
     this.reader = reader;
     this.context = context;
     statement = (Statement.Read) prepared.statement;
+  }
+
+  /** Makes it read only the shard of {@code part}. */
+  EngineExecution restrictToShardOf(Query part) {
+    restriction = query -> query.restrictToShardOf(part);
+    return this;
   }
 
   /** {@code runner} is null if the node has already failed to run the query. */
@@ -315,7 +322,9 @@ final class EngineExecution {
 
   private CompletableFuture<Answer> readView(
       ViewScan scan, List<View> allViews, ReadOptions options) {
-    Query query = scan.buildQuery(() -> reader.startQuery(scan.view()), frame).toExport(options);
+    Query query =
+        restriction.apply(
+            scan.buildQuery(() -> reader.startQuery(scan.view()), frame).toExport(options));
     if (statement.destination() instanceof Statement.ToExplain explain) {
       shardRequests.add(query.text());
       if (!explain.analyzes()) {

@@ -84,7 +84,7 @@ final class NodeExecution {
     return rows;
   }
 
-  CompletableFuture<Result> start(boolean isTile) {
+  CompletableFuture<Result> start(boolean isTile, ShardedRead.PartFallback fallback) {
     context.setTimeout(0, request.timer()::checkLimit);
     Execution constants = frame.createExecution(context);
     List<Query> queries = new ArrayList<>();
@@ -104,7 +104,9 @@ final class NodeExecution {
       columnReaders.add(scan.createColumnReader(isTile));
     }
     if (!namesShards) {
-      return new ShardedRead(plan, frame, request, reader, context, queries, columnReaders).start();
+      return new ShardedRead(
+              plan, frame, request, reader, context, queries, columnReaders, fallback)
+          .start();
     }
     RequestContext reading = context.createChild();
     return SqlService.resumeOn(
@@ -140,7 +142,7 @@ final class NodeExecution {
           }
           return plan.operators.root().execute(execution);
         };
-    RowSet rows = new BatchRows(List.of(runToCompletion(body, frame, limits, context)));
+    RowSet rows = new BatchRows(runToCompletion(body, frame, limits, context));
     return new Result(rows, answer.withoutResults(), context);
   }
 }

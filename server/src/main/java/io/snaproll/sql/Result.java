@@ -97,6 +97,11 @@ public final class Result {
     return rows.getRows();
   }
 
+  /** Returns whether any row may have the formats that the request has asked of the engine. */
+  boolean dependsOnFormats() {
+    return !(rows instanceof CompleteRows) || rows.getRows() instanceof EncodedRows;
+  }
+
   /** Returns whether there are {@code minRowCount} rows, or all. */
   boolean hasRows(long minRowCount) {
     return rows.isComplete() || rows.getRows().rowCount() >= minRowCount;

@@ -28,11 +28,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs a {@link SplitPlan} over exports at one snapshot, one for each shard of a large view.
  * Several <em>parts</em> are read at once, and their rows are taken in order. If the plan only
- * filters and computes, a part is read when the client or the LIMIT needs its rows. State belongs
- * to the request's executor.
+ * filters and computes, a part is read when the client or the LIMIT needs its rows. Once the client
+ * has rows, the engine answers a part that the node cannot. State belongs to the request's
+ * executor.
  */
 final class ShardedRead implements Result.Continuation {
   private static final int MAX_OPEN_PART_COUNT = 16;
+
+  /** Runs the whole statement in the engine over one part, or fails with {@code failure}. */
+  interface PartFallback {
+    CompletableFuture<RowSet> runPart(Query part, long snapshotId, Throwable failure);
+  }
 
   private record Part(int viewIndex, Query query) {}
 
@@ -52,10 +58,12 @@ final class ShardedRead implements Result.Continuation {
   /** Has the rows of the exchanges. */
   private final RequestContext exchangeContext;
 
-  private final List<Batch> streamedBatches = new ArrayList<>();
+  private final PartFallback fallback;
+  private final List<RowSet> streamedParts = new ArrayList<>();
   private RowSet streamedRows = RowSet.of(List.of());
   private @Nullable Answer answer;
   private int takenPartCount;
+  private boolean isReturned;
 
   /** The rows of a streamed exchange so far, before its range is applied, and the range's end. */
   private long exchangedRowCount;
@@ -69,7 +77,9 @@ final class ShardedRead implements Result.Continuation {
       ViewReader reader,
       RequestContext context,
       List<Query> queries,
-      List<ViewColumnReader> columnReaders) {
+      List<ViewColumnReader> columnReaders,
+      PartFallback fallback) {
+    this.fallback = fallback;
     plan = nodePlan.operators.split();
     streamedRange = plan.findStreamedRange();
     this.frame = frame;
@@ -88,12 +98,22 @@ final class ShardedRead implements Result.Continuation {
   }
 
   CompletableFuture<Result> start() {
+    // With a LIMIT, the statement over one part would not give that part's rows.
+    boolean isPaged =
+        request.isPaged() && Operator.Range.ALL.equals(streamedRange) && views.size() == 1;
     // The first part chooses the snapshot.
     CompletableFuture<?> reading =
-        takeNextPart().thenCompose(_ -> readRows(request.isPaged() ? 1 : Long.MAX_VALUE));
+        takeNextPart().thenCompose(_ -> readRows(isPaged ? 1 : Long.MAX_VALUE));
     return streamedRange != null
-        ? reading.thenApply(_ -> new Result(this, requireNonNull(answer), context))
+        ? reading.thenApply(_ -> createStreamedResult())
         : reading.thenCompose(_ -> combineParts());
+  }
+
+  private Result createStreamedResult() {
+    isReturned = true;
+    return isComplete()
+        ? new Result(streamedRows, requireNonNull(answer), context)
+        : new Result(this, requireNonNull(answer), context);
   }
 
   @Override
@@ -121,7 +141,27 @@ final class ShardedRead implements Result.Continuation {
     while (openParts.size() < maxCount && takenPartCount + openParts.size() < parts.size()) {
       openParts.add(readPart(parts.get(takenPartCount + openParts.size())));
     }
-    return openParts.remove().thenAcceptAsync(this::addRows, request.executor());
+    Query query = parts.get(takenPartCount).query;
+    CompletableFuture<Void> taking =
+        openParts.remove().thenAcceptAsync(this::addRows, request.executor());
+    return !isReturned
+        ? taking
+        : taking.exceptionallyComposeAsync(
+            failure ->
+                fallback
+                    .runPart(query, frame.snapshotId, failure)
+                    .thenAcceptAsync(
+                        rows -> {
+                          takenPartCount++;
+                          addStreamedRows(rows);
+                        },
+                        request.executor()),
+            request.executor());
+  }
+
+  private void addStreamedRows(RowSet rows) {
+    streamedParts.add(rows);
+    streamedRows = new ConcatenatedRows(streamedParts);
   }
 
   private CompletableFuture<IdentityHashMap<Operator, Batch>> readPart(Part part) {
@@ -184,9 +224,9 @@ final class ShardedRead implements Result.Continuation {
     if (rows != null) {
       Execution execution = frame.createExecution(context);
       endRow = streamedRange.evaluateEnd(execution);
-      streamedBatches.add(
-          streamedRange.selectRows(rows, exchangedRowCount, execution).materialize());
-      streamedRows = new BatchRows(streamedBatches);
+      addStreamedRows(
+          new BatchRows(
+              streamedRange.selectRows(rows, exchangedRowCount, execution).materialize()));
       exchangedRowCount += rows.rowCount();
     }
   }
@@ -208,7 +248,6 @@ final class ShardedRead implements Result.Continuation {
                     limits,
                     context))
         .whenComplete((_, _) -> exchangeContext.close())
-        .thenApply(
-            rows -> new Result(new BatchRows(List.of(rows)), requireNonNull(answer), context));
+        .thenApply(rows -> new Result(new BatchRows(rows), requireNonNull(answer), context));
   }
 }

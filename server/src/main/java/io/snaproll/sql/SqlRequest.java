@@ -28,4 +28,16 @@ public record SqlRequest(
   public SqlRequest(Caller caller, ReadOptions options, Executor executor, StatementTimer timer) {
     this(caller, options, executor, timer, Settings.DEFAULT, SessionZone.UTC, false, false);
   }
+
+  SqlRequest fixSnapshot(long snapshotId) {
+    return new SqlRequest(
+        caller,
+        ViewReader.createOptions(snapshotId, false),
+        executor,
+        timer,
+        settings,
+        literalZone,
+        hasUncommittedWrites,
+        isPaged);
+  }
 }

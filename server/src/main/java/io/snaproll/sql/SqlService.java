@@ -286,41 +286,57 @@ public final class SqlService {
       LongConsumer snapshotListener) {
     ViewReader reader = createReader(request, snapshotListener);
     Function<EngineExecution.@Nullable NodeRunner, CompletableFuture<Result>> engine =
-        runner ->
+        nodeRunner ->
             new EngineExecution(prepared, frame, reader, context, engineRunCount)
-                .start(selectEngines(request.caller()), request, isBinary, runner);
+                .start(selectEngines(request.caller()), request, isBinary, nodeRunner);
     if (prepared.isCopy()
         || !frame.settings.printsExactFloats()
         || Iterables.any(frame.parameters, EncodedValue.class::isInstance)) {
       return engine.apply(null);
     }
+    ShardedRead.PartFallback partFallback =
+        (part, snapshotId, failure) ->
+            !mayPassInEngine(failure.getCause())
+                ? CompletableFuture.failedFuture(failure)
+                : new EngineExecution(
+                        prepared, frame, reader, context.createChild(), engineRunCount)
+                    .restrictToShardOf(part)
+                    .start(
+                        selectEngines(request.caller()),
+                        request.fixSnapshot(snapshotId),
+                        isBinary,
+                        null)
+                    .thenApply(Result::rows);
+    EngineExecution.NodeRunner runner =
+        (plan, fallback) ->
+            runInNode(
+                attempt ->
+                    new NodeExecution(plan, frame, request, reader, attempt)
+                        .start(prepared.plan != null, partFallback),
+                request,
+                context,
+                fallback);
     PlanCache cache = reader.getPlanCache();
     NodePlan cached = cache.findNodePlan(prepared, frame, context);
     return cached != null
-        ? runInNode(prepared, cached, frame, request, reader, context, () -> engine.apply(null))
+        ? runner.runPlan(cached, () -> engine.apply(null))
         : engine.apply(
             (plan, fallback) -> {
               cache.addNodePlan(prepared, plan);
-              return runInNode(prepared, plan, frame, request, reader, context, fallback);
+              return runner.runPlan(plan, fallback);
             });
   }
 
   /** The engine decides whether an error is PostgreSQL's too, and spills what exceeds the heap. */
   private static CompletableFuture<Result> runInNode(
-      Prepared prepared,
-      NodePlan plan,
-      Frame frame,
+      Function<RequestContext, CompletableFuture<Result>> execution,
       SqlRequest request,
-      ViewReader reader,
       RequestContext context,
       Supplier<CompletableFuture<Result>> fallback) {
     RequestContext attempt = context.createChild();
     CompletableFuture<Result> result =
-        completedFuture(plan)
-            .thenCompose(
-                _ ->
-                    new NodeExecution(plan, frame, request, reader, attempt)
-                        .start(prepared.plan != null))
+        completedFuture(attempt)
+            .thenCompose(execution)
             .thenApply(rows -> rows.withContext(context));
     return result.state() == Future.State.SUCCESS
         ? result

@@ -118,7 +118,7 @@ final class Portal {
 
   /** Writes CopyOutResponse. The binary format starts with a signature, which is not UTF-8. */
   void startCopy(EncodedRows rows, MessageWriter writer) {
-    boolean isText = rows.rowCount() == 0 || Utf8.isWellFormed(rows.getBody(0));
+    boolean isText = rows.rowCount() == 0 || Utf8.isWellFormed(rows.findBody(0));
     writer.writeCopyResponse('H', !isText, statement.getCopiedColumnCount());
   }
 
@@ -144,8 +144,9 @@ final class Portal {
   /** Writes DataRow messages until {@code endRow} or until the writer is full. */
   void writeRows(RowSet rows, int endRow, MessageWriter writer) {
     for (; nextRow < endRow && !writer.isFull(); nextRow++) {
-      if (rows instanceof EncodedRows encoded) {
-        writer.begin(statement.isCopy() ? 'd' : 'D').writeBytes(encoded.getBody(nextRow)).end();
+      byte[] body = rows.findBody(nextRow);
+      if (body != null) {
+        writer.begin(statement.isCopy() ? 'd' : 'D').writeBytes(body).end();
         continue;
       }
       writer.begin('D').writeShort(types.length);

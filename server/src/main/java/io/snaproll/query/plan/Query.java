@@ -87,6 +87,11 @@ public final class Query {
     return new Query(this, partition, shardId, cacheKey);
   }
 
+  /** Like {@link #restrictToShard}, for the shard to which {@code other} is restricted. */
+  public Query restrictToShardOf(Query other) {
+    return restrictToShard(other.onlyShardId);
+  }
+
   public boolean isRestrictedToShard() {
     return onlyShardId != ALL_SHARDS;
   }

@@ -19,6 +19,11 @@ public interface RowSet {
     return NO_LONG;
   }
 
+  /** Returns the body of the row's message if the engine has written it, and otherwise null. */
+  default byte @Nullable [] findBody(int row) {
+    return null;
+  }
+
   /** Returns the rows from {@code startRow} up to {@code endRow}, without copying them. */
   default RowSet slice(int startRow, int endRow, boolean isReversed) {
     RowSet source = this;
@@ -31,6 +36,11 @@ public interface RowSet {
       @Override
       public @Nullable Object getValue(int row, int column) {
         return source.getValue(isReversed ? endRow - 1 - row : startRow + row, column);
+      }
+
+      @Override
+      public byte @Nullable [] findBody(int row) {
+        return source.findBody(isReversed ? endRow - 1 - row : startRow + row);
       }
 
       @Override

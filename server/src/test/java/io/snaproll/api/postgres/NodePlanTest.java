@@ -215,6 +215,37 @@ class NodePlanTest {
     }
   }
 
+  /** Only the engine prints a floating-point number with an exponent. */
+  @ParameterizedTest
+  @ValueSource(strings = {"prepareThreshold=0", "prepareThreshold=-1"})
+  void theEngineAnswersALaterShardThatTheNodeCannot(String mode) throws SQLException {
+    try (Connection actual = SqlNode.connect(shardedPort, mode);
+        Connection reference = postgres.connect(mode)) {
+      List<String> sellers =
+          query(actual, "SELECT seller_id FROM daily").stream().distinct().toList();
+      String sql =
+          "SELECT seller_id, day, (sale_count * CASE WHEN seller_id = %s THEN 1e20 ELSE 1 END)::float8 FROM daily"
+              .formatted(sellers.getLast());
+      List<String> expected = query(reference, sql);
+      long firstRunCount = shardedService.getEngineRunCount();
+      actual.setAutoCommit(false);
+      try (var statement = actual.prepareStatement(sql)) {
+        statement.setFetchSize(2);
+        List<String> rows = readRows(statement.executeQuery());
+        assertThat(rows).containsExactlyInAnyOrderElementsOf(expected);
+        // The engine alone would list the sellers in ascending order.
+        assertThat(rows.stream().map(row -> row.substring(0, 1)).distinct().toList())
+            .isEqualTo(sellers)
+            .isNotEqualTo(sellers.stream().sorted().toList());
+      }
+      assertThat(shardedService.getEngineRunCount() - firstRunCount).isOne();
+      query(actual, "DECLARE c CURSOR FOR " + sql);
+      List<String> fetched = new ArrayList<>(query(actual, "FETCH 2 c"));
+      fetched.addAll(query(actual, "FETCH ALL c"));
+      assertThat(fetched).containsExactlyInAnyOrderElementsOf(expected);
+    }
+  }
+
   @Test
   void laterPagesHaveTheSnapshotOfTheFirst(@TempDir Path directory) throws Exception {
     try (SqlNode other = new SqlNode(directory.resolve("lake"), 60_000, 200);
