@@ -219,7 +219,8 @@ public final class PackWriter {
     }
     for (int tableId : List.copyOf(writersByTableId.keySet())) {
       Table table = schema.tables().get(tableId);
-      String key = DataKeys.formatPacked(table, 0, baseSnapshotId, randomId);
+      // A dropped table and its successor have the same directory.
+      String key = DataKeys.formatPacked(table, 0, baseSnapshotId, randomId + files.size());
       files.add(requireNonNull(writersByTableId.get(tableId)).finish(lake, key, source));
       writersByTableId.remove(tableId);
       checkStoredRows(files.getLast());
