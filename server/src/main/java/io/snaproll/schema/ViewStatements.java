@@ -121,7 +121,7 @@ final class ViewStatements {
     for (DeclaredView view : List.copyOf(views)) {
       if (change.retiredIds().contains(view.id())) {
         // A view that needs a former type or NOT NULL would keep the new values out.
-        if (tables.stream().noneMatch(table -> table.hasViewCheck(view.id()))) {
+        if (!needsFormerColumn(view)) {
           retiredViews.add(view);
         }
         removeView(view);
@@ -129,6 +129,10 @@ final class ViewStatements {
         removeView(view);
       }
     }
+  }
+
+  private boolean needsFormerColumn(DeclaredView view) {
+    return tables.stream().anyMatch(table -> table.hasViewCheck(view.id()));
   }
 
   /** Completes the script: it replaces the remaining dependants, and finishes the plans. */
@@ -285,7 +289,11 @@ final class ViewStatements {
     redefinedLineageIds.add(view.lineageId());
   }
 
-  /** The definition stays, so no dependant changes. */
+  /**
+   * The definition stays, so no dependant changes. The exception is a view that a failed
+   * replacement has left with a column's former type or NOT NULL, which its dependants' plans have
+   * too.
+   */
   private void refreshView(DeclaredView view) {
     if (view.id() >= firstViewId) {
       return;
@@ -298,6 +306,10 @@ final class ViewStatements {
       return;
     }
     requireStableDefinition(view);
+    if (needsFormerColumn(view)) {
+      replaceDependant(view);
+      return;
+    }
     ViewSource source =
         view.source().withInputs(view.source().inputs().update(tables, view.listParents()));
     var ids = new DeclaredView.Ids(nextViewId++, view.lineageId(), view.definitionId());

@@ -134,6 +134,23 @@ class TableChangeTest {
   }
 
   @Test
+  void refreshAfterAFailedReplacementGivesDependantsTheNewColumn() {
+    log.changeSchema("CREATE VIEW sizes AS SELECT id, cents FROM t");
+    log.finishBackfills();
+    int replacementId = log.getSchema().nextViewId();
+    log.changeSchema("ALTER TABLE t ALTER cents DROP NOT NULL");
+    log.applyCommand(new Command.ReportBackfill(replacementId, 0, "fails"));
+    log.changeSchema("CREATE VIEW late AS SELECT id, cents FROM sizes");
+    log.finishBackfills();
+    assertThat(log.getView("late").dimensions().getLast().nullable()).isFalse();
+
+    log.changeSchema("REFRESH MATERIALIZED VIEW sizes");
+    log.finishBackfills();
+
+    assertThat(log.getView("late").dimensions().getLast().nullable()).isTrue();
+  }
+
+  @Test
   void currentRowsFollowTheirTable() throws IOException {
     log.changeSchema(
         "ALTER TABLE t ADD at_time DATE, ADD fee INT NOT NULL DEFAULT 1;"
