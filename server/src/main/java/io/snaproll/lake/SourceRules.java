@@ -101,7 +101,9 @@ final class SourceRules {
       } else if (change != null && !tables.equals(state.tables())) {
         putState(
             (state.hasStopped() ? state : state.changePhase(Phase.COPYING)).withTables(tables));
-        openGap(tables, entry.snapshotId(), change.firstViewId(), false);
+        if (!change.isComplete(tables.sourceId())) {
+          openGap(tables, entry.snapshotId(), change.firstViewId(), false);
+        }
       }
     }
   }

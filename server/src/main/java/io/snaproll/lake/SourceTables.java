@@ -1,5 +1,6 @@
 package io.snaproll.lake;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.snaproll.schema.Schema;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +29,39 @@ public record SourceTables(String sourceId, String name, List<Integer> tableIds,
   }
 
   static @Nullable Change findChange(Schema base, Schema changed) {
-    return changed.sources().isEmpty() ? null : new Change(listSources(changed), base.nextViewId());
+    if (changed.sources().isEmpty()) {
+      return null;
+    }
+    List<SourceTables> previous = listSources(base);
+    List<SourceTables> sources = listSources(changed);
+    List<String> completeIds =
+        sources.stream()
+            .filter(source -> !previous.contains(source))
+            .filter(
+                source -> previous.stream().anyMatch(old -> old.sourceId.equals(source.sourceId)))
+            .filter(source -> source.countColumns(base) == source.countColumns(changed))
+            .map(SourceTables::sourceId)
+            .toList();
+    return new Change(sources, base.nextViewId(), completeIds.isEmpty() ? null : completeIds);
+  }
+
+  /** Includes the dropped ones. */
+  private int countColumns(Schema schema) {
+    return tableIds.stream().mapToInt(id -> schema.tables().get(id).columns().size()).sum();
   }
 
   /**
    * The sources after a schema change, and the id of the first view that it or a later one adds.
+   *
+   * @param completeSourceIds those whose columns have changed, but which lack no value. Their new
+   *     views must not wait for the copy, which may have a value that the old views exclude.
    */
-  public record Change(List<SourceTables> sources, int firstViewId) {}
+  public record Change(
+      List<SourceTables> sources,
+      int firstViewId,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> completeSourceIds) {
+    boolean isComplete(String sourceId) {
+      return completeSourceIds != null && completeSourceIds.contains(sourceId);
+    }
+  }
 }

@@ -74,6 +74,27 @@ final class SourceRulesTest {
         .contains("erasure 1 is running");
   }
 
+  /** A replacement waits for the end of a gap, and the copy may need the replacement's type. */
+  @Test
+  void onlyAnAddedColumnOpensAGap() {
+    commit(createCommit(0, 0, "p"));
+    changeSchema("ALTER TABLE t ADD amount INT");
+    assertThat(state.getSources().gaps()).anyMatch(gap -> !gap.hasEnded());
+    long epoch = state.getSources().states().getFirst().claim().epoch();
+    commit(createCommit(epoch, 1, "q"));
+
+    changeSchema("ALTER TABLE t ALTER amount TYPE BIGINT");
+
+    assertThat(state.getSources().states().getFirst().phase()).isEqualTo(SourceState.Phase.COPYING);
+    assertThat(state.getSources().gaps()).allMatch(SourceGap::hasEnded);
+  }
+
+  private void changeSchema(String ddl) {
+    Schema base = catalog.getVersions().getLatest();
+    assertThat(apply(Command.ChangeSchema.create(base, SchemaDefinition.capture(base, ddl), 1)))
+        .isEqualTo(new Outcome.Applied());
+  }
+
   private static SourceCommit createCommit(
       long epoch, long commitCount, @Nullable String position) {
     return new SourceCommit(SOURCE_ID, epoch, commitCount, 1, position, null, 0, 0);
