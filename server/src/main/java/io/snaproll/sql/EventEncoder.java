@@ -79,7 +79,7 @@ public final class EventEncoder {
   }
 
   public void endRow() {
-    byte[] bytes = ("{\"_table\":\"" + target.tableName() + '"' + line + "}\n").getBytes(UTF_8);
+    byte[] bytes = ("{\"_table\":\"" + target.table().name() + '"' + line + "}\n").getBytes(UTF_8);
     line.setLength(0);
     limits.checkActivePeriodically();
     limits.reserve((long) BYTES_PER_OUTPUT_BYTE * bytes.length);
@@ -102,7 +102,7 @@ public final class EventEncoder {
   }
 
   PendingWrites.Events finishEvents() {
-    return new PendingWrites.Events(output.toByteArray(), rowCount);
+    return new PendingWrites.Events(target.table(), output.toByteArray(), rowCount);
   }
 
   private void appendValue(SqlType columnType, SqlType type, @Nullable Object value) {

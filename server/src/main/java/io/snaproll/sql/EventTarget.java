@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The table and the columns that an INSERT or a COPY FROM fills. Immutable. */
-record EventTarget(String tableName, List<Column> columns) {
+record EventTarget(Table table, List<Column> columns) {
   private static final Column DELETED = new Column("_deleted", ColumnType.BOOLEAN, true);
 
   /** Names match in any case. Without a list of columns, the target has all of the table's. */
@@ -44,7 +44,7 @@ record EventTarget(String tableName, List<Column> columns) {
       }
       columns.add(column);
     }
-    return new EventTarget(table.name(), columns.isEmpty() ? table.listVisibleColumns() : columns);
+    return new EventTarget(table, columns.isEmpty() ? table.listVisibleColumns() : columns);
   }
 
   /** As in PostgreSQL, an INSERT without a list of columns may omit the last ones. */
@@ -55,7 +55,7 @@ record EventTarget(String tableName, List<Column> columns) {
       throw SqlState.SYNTAX_ERROR.createError(
           "INSERT has %d values for %d columns".formatted(valueCount, columnCount));
     }
-    return new EventTarget(target.tableName, target.columns.subList(0, valueCount));
+    return new EventTarget(target.table, target.columns.subList(0, valueCount));
   }
 
   SqlType getType(int column) {

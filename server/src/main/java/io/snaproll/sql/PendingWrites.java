@@ -2,6 +2,7 @@ package io.snaproll.sql;
 
 import io.snaproll.ingest.parse.EventParser;
 import io.snaproll.runtime.WorkLimits;
+import io.snaproll.schema.Table;
 import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
 import java.util.ArrayList;
@@ -19,9 +20,9 @@ final class PendingWrites {
     int getByteCount();
   }
 
-  /** JSON lines that name their tables. */
+  /** JSON lines that name {@code table}, and its columns as the statement saw them. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Events(byte[] lines, int rowCount) implements Write {
+  record Events(Table table, byte[] lines, int rowCount) implements Write {
     @Override
     public int getByteCount() {
       return OVERHEAD_BYTES + lines.length;

@@ -16,6 +16,8 @@ import io.snaproll.runtime.FairExecutor;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.CheckConstraint;
 import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.Schema;
+import io.snaproll.schema.Table;
 import io.snaproll.sql.error.SqlState;
 import io.snaproll.sql.value.SessionZone;
 import java.io.ByteArrayInputStream;
@@ -127,12 +129,14 @@ final class WriteService {
   }
 
   private List<RowBatch> parseEvents(List<PendingWrites.Write> writes, RequestContext context) {
+    Schema schema = catalog.getVersions().getLatest();
+    writes.forEach(write -> checkUnchanged(((PendingWrites.Events) write).table(), schema));
     var lines =
         Iterators.transform(
             writes.iterator(),
             write -> new ByteArrayInputStream(((PendingWrites.Events) write).lines()));
     try {
-      return new EventParser(catalog.getVersions().getLatest(), context)
+      return new EventParser(schema, context)
           .parse(
               new SequenceInputStream(Iterators.asEnumeration(lines)),
               EventFormat.JSON_LINES,
@@ -141,6 +145,15 @@ final class WriteService {
       throw new UncheckedIOException(e);
     } catch (RequestException e) {
       throw new RequestException(e.code(), e.detail().replaceFirst("^line ", "row "));
+    }
+  }
+
+  /** After such a change, the names in the pending rows may mean other columns or another table. */
+  private static void checkUnchanged(Table table, Schema schema) {
+    if (schema.tables().get(table.id()).getFenceVersion() != table.getFenceVersion()) {
+      throw SqlState.SERIALIZATION_FAILURE.createError(
+          "table %s was altered or dropped during the transaction, which wrote nothing; repeat it"
+              .formatted(table));
     }
   }
 

@@ -181,6 +181,28 @@ class SqlWriteTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE %1$s RENAME a TO c, RENAME b TO a, RENAME c TO b",
+        "DROP TABLE %1$s; CREATE TABLE %1$s %2$s"
+      })
+  void refusesACommitWhoseNamesHaveAnotherMeaning(String change) throws SQLException {
+    String table = "pairs" + batch;
+    String columns =
+        "(id INT PRIMARY KEY, v INT NOT NULL, a INT, b INT) WITH (version_column = 'v')";
+    try (Connection writer = node.connect();
+        Connection admin = node.connect()) {
+      query(writer, "CREATE TABLE %s %s".formatted(table, columns));
+      query(writer, "BEGIN");
+      query(writer, "INSERT INTO %s VALUES (1, 1, 10, 20)".formatted(table));
+
+      query(admin, change.formatted(table, columns));
+
+      assertRefused(writer, "COMMIT", "40001", table);
+    }
+  }
+
   @Test
   void theHighestVersionWinsAndAnEventCanDelete() throws SQLException {
     try (Connection connection = node.connect()) {
