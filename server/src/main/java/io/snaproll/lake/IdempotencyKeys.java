@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The recently committed idempotency keys of a {@link LakeState}, whose lock guards them. They
@@ -152,8 +153,10 @@ final class IdempotencyKeys {
             <= maxCount;
   }
 
-  boolean contains(KeyedRequest request) {
-    return findAddress(request) != FREE_SLOT;
+  /** Returns the snapshot that committed the key of {@code request}, with any body, or null. */
+  @Nullable Long findKeySnapshotId(KeyedRequest request) {
+    int address = findAddress(request);
+    return address == FREE_SLOT ? null : readCommit(address).snapshotId();
   }
 
   /** Records {@code request} as part of {@code entry}; returns false if its key is known. */

@@ -196,8 +196,8 @@ public final class LakeState {
     return cursors.findConflict(updates);
   }
 
-  public synchronized boolean hasIdempotencyKey(Command.KeyedRequest request) {
-    return idempotencyKeys.contains(request);
+  public synchronized @Nullable Long findKeySnapshotId(Command.KeyedRequest request) {
+    return idempotencyKeys.findKeySnapshotId(request);
   }
 
   /** Returns whether the key of {@code request} was committed with its body. */

@@ -9,8 +9,15 @@ public final class RequestKeys {
   private RequestKeys() {}
 
   public static boolean isKeyCommitted(Node node, Caller caller, @Nullable String idempotencyKey) {
-    return idempotencyKey != null
-        && node.getCluster().state().hasIdempotencyKey(createRequest(caller, idempotencyKey, 0));
+    return findKeySnapshotId(node, caller, idempotencyKey) != null;
+  }
+
+  /** Returns the snapshot that committed the key, or null. */
+  public static @Nullable Long findKeySnapshotId(
+      Node node, Caller caller, @Nullable String idempotencyKey) {
+    return idempotencyKey == null
+        ? null
+        : node.getCluster().state().findKeySnapshotId(createRequest(caller, idempotencyKey, 0));
   }
 
   /** Like {@link #isKeyCommitted}, for a commit of the same body. */

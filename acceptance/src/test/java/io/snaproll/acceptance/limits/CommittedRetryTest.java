@@ -59,7 +59,7 @@ class CommittedRetryTest {
   }
 
   @Test
-  void succeedsAfterAViewForWhichItsRowOverflows() {
+  void succeedsAfterSchemaChangesThatRefuseItsRow() {
     String body = formatRows(1);
     Response first = postRows(0, "key", body).requireStatus(200);
     changeSchema(
@@ -69,6 +69,12 @@ class CommittedRetryTest {
 
     assertProblem(postRows(0, "new-key", body), 400);
     assertThat(postRows(0, "key", body).body()).isEqualTo(first.body());
+
+    changeSchema(cluster.getClient(0), "ALTER TABLE t RENAME c0 TO quantity");
+
+    assertProblem(postRows(0, "new-key", body), 400);
+    assertThat(postRows(0, "key", body).body()).isEqualTo(first.body());
+    assertProblem(postRows(0, "key", formatRows(2)), 400);
   }
 
   @Test

@@ -217,7 +217,9 @@ final class EventEndpoints {
     ingest.checkBacklog();
     ParseOptions options = isCompared(request) ? ParseOptions.FILE_CHUNK : ParseOptions.DEFAULT;
     EventParser parser = new EventParser(schema, context, options);
-    if (!isKeyCommitted(request.head(), request.caller())) {
+    String idempotencyKey = request.head().headers().get(IDEMPOTENCY_KEY);
+    Long snapshotId = RequestKeys.findKeySnapshotId(node, request.caller(), idempotencyKey);
+    if (snapshotId == null) {
       return readBody(request, request.openBody(context), parser, table, true);
     }
     try {
@@ -225,9 +227,16 @@ final class EventEndpoints {
     } catch (RequestException refusal) {
       // The first attempt may have met a larger heap or another schema. The log answers a retry
       // from its key and digest, so it needs no rows.
+      Schema committedSchema = lake.catalog().getVersions().findSchema(snapshotId);
+      Table committedTable =
+          table == null ? null : committedSchema.findTable(table.name()).orElseThrow(() -> refusal);
       ParsedBody counted =
-          readBody(request, request.openBody(context), new EventParser(schema), table, false);
-      String idempotencyKey = request.head().headers().get(IDEMPOTENCY_KEY);
+          readBody(
+              request,
+              request.openBody(context),
+              new EventParser(committedSchema),
+              committedTable,
+              false);
       if (!RequestKeys.isBodyCommitted(node, request.caller(), idempotencyKey, counted.digest())) {
         throw refusal;
       }
