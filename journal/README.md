@@ -101,6 +101,8 @@ These files record the key design decisions: the problem, the options with their
 
 - [SQL over the query path](sql.md)
 - [The engine for SQL other than tiles](sql-engine.md)
+- [SQL beyond a tile runs in the node](sql-in-the-node.md)
+- [Writes on the PostgreSQL port](sql-writes.md)
 - [Access control](access-control.md)
 - [Grants](grants.md)
 - [Isolation between callers](isolation.md)
