@@ -36,8 +36,8 @@ The engine still parses each statement, once. Its tree has every name, type, cas
 
 ## Results
 
-One node on 4 cores with `-Xmx8g`, 4,887,269 groups, and the statements of `bin/bench-sql`; the seller's has 32 connections of pgbench on 4 other cores. The earlier review kept no SQL, so these are new statements of the same kinds.
-**Other work kept the load average of the 32 cores at 200 to 490**, which made the old path 2 to 7 times slower than in that review. Old and new ran alternately, three times, each after a restart. All six results had the same hash in both, and in PostgreSQL on its own table.
+One node on 4 cores with `-Xmx8g`, 4,887,269 groups, and the statements of `bin/bench-sql`; the seller's has 32 connections of pgbench on 4 other cores. A separate generator and driver made the same kind of data, and read the processor times. The earlier review kept no SQL, so these are new statements of the same kinds.
+**Other work kept the load average of the 32 cores at 200 to 490**, and the old path took 1.4 to 7 times as long as in that review. Old and new ran alternately, three times, each after a restart. All six results had the same hash in both, and in PostgreSQL on its own table.
 
 | statement | old, s | new, first run, s | new, next two runs, s | old CPU s: node + engine, first round | new CPU s |
 | --- | --- | --- | --- | --- | --- |
