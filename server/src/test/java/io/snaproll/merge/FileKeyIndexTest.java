@@ -80,10 +80,12 @@ final class FileKeyIndexTest {
 
   @Test
   void removesTheKeysOfADroppedTableFromAllRuns() throws IOException {
-    String keptKey = "\1kept";
-    String droppedKey = "\2dropped";
+    // The keys of a row, a text dictionary and a view's overflow.
+    Map<String, String> keptRows = Map.of("\1kept", "a", "\0\0\1", "e", "\0\1", "f");
     KeyIndex index = factory.open(0);
-    Map<String, String> rows = new HashMap<>(Map.of(keptKey, "a", droppedKey, "b"));
+    Map<String, String> rows = new HashMap<>(keptRows);
+    rows.putAll(Map.of("\2dropped", "b", "\0\1\1", "h"));
+    List<String> keys = List.copyOf(rows.keySet());
     // A run of this size is not merged with a small one otherwise.
     Random random = new Random(1);
     random.longs(100_000).forEach(number -> rows.put("\2" + number, "c"));
@@ -97,7 +99,7 @@ final class FileKeyIndexTest {
     }
     index.write(2, createOverlay(Map.of("\1later", "d")));
     compact(index);
-    assertValues(index, List.of(keptKey, droppedKey), Map.of(keptKey, "a"));
+    assertValues(index, keys, keptRows);
   }
 
   @ParameterizedTest

@@ -355,7 +355,6 @@ final class FileKeyIndex implements KeyIndex {
     return lease;
   }
 
-  /** A row's key starts with its table's id plus one. */
   private Predicate<EntryCursor> selectLiveTables(Range range) {
     BitSet droppedIds = new BitSet();
     for (Table table : lake.catalog().getVersions().findSchema(range.lastSnapshotId()).tables()) {
@@ -364,11 +363,22 @@ final class FileKeyIndex implements KeyIndex {
     if (droppedIds.isEmpty()) {
       return _ -> true;
     }
-    return entry -> {
-      ByteReader key = new ByteReader(entry.array);
-      key.seek(entry.keyOffset);
-      return !droppedIds.get(key.readUnsignedInt());
-    };
+    return entry -> !droppedIds.get(findTableId(entry) + 1);
+  }
+
+  /**
+   * A row's key starts with its table's id plus one. A text dictionary's is a zero, the table's id
+   * and a column's index. Returns -1 for any other entry.
+   */
+  private static int findTableId(EntryCursor entry) {
+    ByteReader key = new ByteReader(entry.array);
+    key.seek(entry.keyOffset);
+    int prefix = key.readUnsignedInt();
+    if (prefix > 0 || key.position() == entry.keyEnd || BackfillKeys.findViewId(entry) >= 0) {
+      return prefix - 1;
+    }
+    int tableId = key.readUnsignedInt();
+    return key.position() < entry.keyEnd ? tableId : -1;
   }
 
   /** No later snapshot reads the entries of a view that has all its steps or is dropped. */
