@@ -142,3 +142,63 @@ Release 3 (0a9004d) alternately with ab498117, alone on another guest: `bench --
 
 The host spoiled the first three runs. In the others the final state equalled the model. **They do not show that the speed is unchanged:** the new commit passed 14% less than the one undisturbed run of release 3.
 A tile costs no more at a similar rate. But both new runs failed 258,620 within 2 s, directly after the overload at 300,000, which capped their searches; release 3 passed that step. A search that starts at 250,000 would tell slower recovery from lower capacity.
+
+## The third table
+
+Three nodes only: c86591e5 alternately with 115c4f67, alone on one guest, with the generator of the latter. In all six runs the final state equalled the model.
+
+```sh
+bin/snaproll bench --workload normalized --profile --start-rate 135000 --duration 10s --warm-up 40s --skip-verify
+```
+
+Cells have the runs in their order. The figures with tiles are those of each run's highest passing step.
+
+| | old | new |
+| --- | --- | --- |
+| **Highest passing tiles/s** | 101,433; 112,642; 130,344 | 130,344; 130,344; 121,034 |
+| Snapshots a second | 15 | 5 |
+| Processor time for an event without tiles, µs | 73; 55; 55 | 52; 45; 51 |
+| Processor time for a tile, µs | 37; 42; 39 | 38; 41; 33 |
+| Page p50 and p99, ms | 5.0 and 59; 1.9 and 22; 2.7 and 25 | 4.8 and 49; 3.1 and 38; 1.5 and 19 |
+| Visible p50 and p99, ms | 220 and 386; 174 and 293; 176 and 302 | 273 and 442; 245 and 390; 215 and 330 |
+| Cores: computing, % | 63 to 66; 59 to 62; 59 to 64 | 57 to 60; 56 to 58; 52 |
+| In the kernel, % | 19 to 20; 18; 20 to 21 | 21; 20 to 21; 16 to 18 |
+| Taken by the host, % | 4; 1; 1 | 7; 5; 1 to 2 |
+| Idle for the disk, % | At most 1 | At most 2 |
+| Otherwise idle, % | 11 to 14; 19 to 22; 16 to 21 | 14 to 17; 16 to 19; 27 to 29 |
+| Spread of the nodes | At most 0.1 cores | At most 0.2 cores |
+| Busiest thread, % of a core, serving HTTP | 54; 68; 74 | 57; 71; 71 |
+
+| thread group | old | new |
+| --- | --- | --- |
+| Event loops, µs a tile | 44.2; 39.1; 36.7 | 40.3; 38.9; 36.2 |
+| Scan pool, µs a tile | 1.9; 1.5; 1.4 | Under 0.9, below the twelve largest groups |
+| Key and operator buckets, µs an event | 26.1; 21.7; 22.1 | 21.2; 18.2; 19.7 |
+| Applying changes to shards, µs an event | 13.3; 11.7; 11.7 | 8.7; 7.9; 8.8 |
+| Writing shard checkpoints, µs an event | 9.6; 3.0; under 1 | 1.8; 1.4; 2.0 |
+| Flushing the indexes, µs an event | 2.9; 2.5; 2.5 | 2.3; 2.2; 2.3 |
+
+| run | steps, in thousands; a failed one has its page p99 in ms |
+| --- | --- |
+| Old 1 | (135: 530), (116: 138), 86, **101**, (109: 626), (105: 103) |
+| New 1 | (135: 176), 116, 126, **130** |
+| Old 2 | (135: 321), (116: 1,935), 86, 101, 109, **113** |
+| New 2 | (135: 1,161), 116, 126, **130** |
+| Old 3 | (135: 1,000), 116, 126, **130** |
+| New 3 | (135: 436), 116, (126: 414), **121** |
+
+**The medians differ by 16%, but the ranges overlap, so a higher rate is not shown.** An event costs less in every pair. A tile costs about the same.
+
+**The rates are capped by the first step.** All six runs failed it, five of them with 7% or more idle on every node, and a search never goes above a failure. The one stall that was traced, in another run, came from [the growth of the heap](tile-profile.md#stalls).
+With the heap touched at the start, one further run of the new commit passed 151,200, with 12 to 14% idle.
+
+| change | gain by itself |
+| --- | --- |
+| One snapshot of all nodes every 200 ms | On three nodes, from 61 to 50 µs an event. It was measured in other runs. |
+| Change records ordered by a counting sort; undo records released from the start | A tenth of the apply; a third of a release |
+| Small views as point queries | The scan pool's 1.5 µs a tile, and about 1 µs in the event loops |
+| Rankings match fewer series | 0.15 µs a tile |
+
+[tile-profile.md](tile-profile.md) has the measurements of the last three, the profile, the roofline and what failed.
+
+**What stands in the way of 250,000.** The events take 3.8 to 4.5 of the 12 cores. With a tenth idle, a tile must then cost 25 to 28 µs, of which the kernel takes 14. It costs 33 to 41.

@@ -1,0 +1,125 @@
+# What keeps three nodes below 250,000 normalized tiles a second
+
+This continues [normalized-tiles.md](normalized-tiles.md). The resulting rates are in [the third table](normalized-time.md#the-third-table). **The goal is missed, and no change here comes near it.**
+
+**Question for one borrowed machine of 32 cores.** The development machine had a load average of 50 to 240, so its nodes were overloaded at any useful rate, and their profiles showed the overload.
+On idle cores, where does a tile's time go at full size, what ends a step, do the JVM's options matter, and is the standard workload slower than in release 3?
+
+The guest's speed changed by a quarter within minutes, and the host took up to 7% of its time. Only jobs that ran side by side compare closely.
+
+## Profile and roofline
+
+Shares of the event loops' samples from async-profiler, one run of 12 s each. The normalized node was one of three, saturated at 158,000 tiles/s, without the second change below. The standard one was alone, at 60,000.
+
+| part | normalized, % | µs | standard, % | µs | floor, µs |
+| --- | --- | --- | --- | --- | --- |
+| `send` | 29 | 10.6 | 35 | 11.2 | 10.6; on loopback it includes the receiver's TCP input |
+| `recv` | 8 | 3.1 | 7 | 2.2 | 2.2 |
+| `epoll_pwait2` | 2 | 0.7 | 6 | 2.0 | 0.7 |
+| Parsing the query | 6 | 2.0 | 4 | 1.4 | 0.2 |
+| Finding series; half of it for a seller's top products | 11 | 4.2 | 5 | 1.5 | 0.4 with the next row, if all cache misses overlapped |
+| Reading and ordering cells | 15 | 5.5 | 11 | 3.5 | |
+| Formatting rows, and the result cache | 7 | 2.5 | 8 | 2.6 | 0.7 |
+| Top sellers, and waits for `min_snapshot` | 9 | 3.1 | 5 | 1.6 | 0.1 |
+| HTTP, Netty and the rest | 13 | 4.6 | 19 | 5.7 | 1 |
+| **Event loops** | | **36.3** | | **31.7** | **16** |
+
+The floors above the kernel are the estimates of [tile-cost.md](tile-cost.md) and [http1-cost.md](http1-cost.md). A tile of 24 µs would have to do everything outside the kernel in 10 µs instead of 22, and no method there has much over 4% of the samples.
+
+**Netty's 18.6 µs.** The kernel is 14 of them. The transport is already native, and a tile makes one `recv` and one `send`. There is no flush to batch, because a connection has one request at a time, and [io_uring](serving-path.md#each-change-by-itself) gained nothing.
+Only fewer and larger messages lower this floor, which is what HTTP/2 and pages do.
+
+**The same queries take about a third of the time in a loop.** `bin/bench-rollup normalized` parses, executes and formats the mix in about 5 µs a tile, and a node needs 17. The likely cause is that the kernel and the merges evict the shards' objects from the caches; the guests have no counters to confirm it.
+
+| tile | share, % | µs in the loop |
+| --- | --- | --- |
+| A seller's revenue series; its total | 42; 14 | 3.2; 5.0 |
+| A seller's top products | 10 | 15 |
+| Marketplace series | 10 | 1.4 |
+| Buyers; order values; refunds | 3.75 each | 4.0; 5.4; 7.0 |
+| Region totals; a category's series | 2.5 each | 14; 4.5 |
+| Top sellers | 0.7 | 36 |
+
+## Each change by itself
+
+That loop, with 200 ms of events and tiles in each snapshot. The variants ran at the same time, in three rounds, at a load average of 100 to 200. Each change affects another line of its output. Times are processor time.
+
+| change | measure | before | after | kept |
+| --- | --- | --- | --- | --- |
+| A view with few series is a point query over its occupied shards, instead of a scan of all 64 | Region totals, µs | 55, 51, 53 | 15, 14, 15 | Yes |
+| A ranking matches a series' dimensions only if its total is high | Top products, µs | 16.5, 15.6, 16.2 | 14.3, 14.2, 15.2 | Yes |
+| An expensive point query is cached at its first miss | Region totals, µs; top products did not change | 15, 14, 15 | 12, 12, 13 | No: 0.05 µs for a tile of the mix. It is in 3ab784db. |
+| The search for expired undo records starts at the oldest | A release of all shards, ms | 4.3, 4.0, 4.0 | 2.6, 2.7, 2.9 | Yes |
+| Change records are ordered by a counting sort instead of linked, and their bytes are prefetched | Apply of a snapshot, ms | 39.0, 37.8, 39.3 | 33.1, 35.1, 35.8 | Yes |
+
+The loop has no cache of scans, which shared a region total for 250 ms, so it overstates the first gain. Side by side as single nodes, in one run without the second change, the event loops and the scan pool fell from 40.5 to about 38 µs a tile, and the apply from 4.0 to 3.5 µs an event.
+
+The first change leaves out views whose shard column is a `BIGINT`, which is taken for an id. Shard checkpoints were profiled and left alone: half of their time merges segments and half writes new ones, and no step dominates either.
+
+## What failed
+
+**Lower priority for the merges.** Steps fail at 80 to 90% utilization, and the guess was that bursts of merges take the event loops' cores. Three single nodes ran side by side at 55,000 tiles/s and 70,000 events/s, with 3.7 to 3.8 of 4 cores busy.
+`renice` rotated their merge and parse threads through three values. Cells are the median and range of nine intervals of 10 s.
+
+| nice | page p99, ms | visible p99, ms |
+| --- | --- | --- |
+| 0 (kept) | 335; 70 to 1,026 | 909; 558 to 2,271 |
+| 5 | 186; 56 to 527 | 950; 654 to 2,165 |
+| 10 | 166; 62 to 812 | 2,337; 851 to 3,971 |
+
+Pages may gain, but the ranges overlap, and visibility has no room under its limit of 1 s. On three nodes, nice 5 for the apply too gave a page p99 of about 1 s in both of its intervals.
+
+**The JVM's options.** Single nodes side by side, at 50,000 tiles/s and 58,000 events/s, one run:
+
+| | node, µs a tile with the events | event loops, µs | page p99, ms |
+| --- | --- | --- | --- |
+| ZGC (kept) | 71.6 | 37.7 | 131 |
+| ZGC with compact headers | 72.7 | 37.1 | 211 |
+| G1 with huge pages and compact headers | 65.0 | 34.0 | 78 |
+
+G1 gained 9%, more than all changes above, and more than in [earlier runs](http1-cost.md#collectors-and-huge-pages). It was [rejected](production-cost.md) for pauses of 10 to 28 ms, and its behaviour on small and full heaps is untested, so one run does not change the default.
+
+**Wrong guess.** I expected the point query to remove the region totals from the profile. They still take a few percent, because 144 series are read and ordered for each miss, and a result is now shared for one snapshot only.
+
+## The standard workload against release 3
+
+Release 3 (0a9004d) alternately with e04fdbae: `bench --start-rate 200000 --duration 10s --warm-up 40s --skip-verify`. Every final state equalled the model.
+
+| run | release 3, tiles/s | µs a tile at 200,000 | new, tiles/s | µs a tile at 200,000 |
+| --- | --- | --- | --- | --- |
+| 1 | 302,154 | 35.8 | 223,999 | 46.2 |
+| 2 | 272,088 | 45.2 | 252,043 | 45.5 |
+| 3 | 262,065 | 44.4 | 193,103 | 48.2, in a step that a stall of 650 ms ended |
+
+The guest became slower after the first run, as the same build's 35.8 and 45.2 show. An earlier pair, while it was slower still, gave 155,682 and 174,002, and was then given up.
+
+Two single nodes of each build ran side by side, at 60,000 tiles/s and 58,000 events/s. Release 3 took 47.7 and 47.7 µs a tile, with a page p99 of 27 and 33 ms; the new build took 47.6 and 47.8, with 22 and 29 ms.
+
+**So a tile costs what it did.** But the new build passed less in all three pairs, so a worse tail on three nodes is not ruled out. The stall may be of [the kind below](#stalls); that run had no log to show it. 450,000 tiles/s would need 24 µs a tile with the events.
+
+## Stalls
+
+**A second question for that machine.** Most steps that failed in [the third table](normalized-time.md#the-third-table) had idle cores and a page p99 of 0.4 to 2 s. Is that the JVM: a safepoint, a handshake, or the growth of the heap?
+
+It is the growth, as [once before](serving-path.md#stalls-of-one-to-five-seconds). Three nodes of 115c4f67 held 130,000 tiles/s with `-Xlog:gc,safepoint,handshake,gc+heap=trace`, for 30 s until a timeout. For 20 s no heap grew, and the page p99 was 38 and 30 ms.
+Then two nodes committed 298 and 194 MB within 4 s, with safepoints of 127 and 95 ms and handshakes of up to 232 ms. The page p99 of those 10 s was 1,138 ms. The third node neither grew nor paused.
+
+A search with `--node-java-options '-Xmx8g -Xms8g -XX:+AlwaysPreTouch'` followed on the same guest, with the third table's other options. It passed 135,000, which all six runs of that table had failed, and then **151,200**.
+Its one failed step, at 156,600, had 5 to 7% idle. No safepoint after the history took 40 ms, and the final state equalled the model. That is one run, on another guest than the table's, and not alternated.
+
+**This is open.** These guests supply untouched memory slowly, and ZGC lets the thread that allocates commit it. A full initial heap delays every start by about 0.4 s a GiB, so it is not the default. Committing ahead of need in a background thread was not built.
+
+## What was not deleted
+
+| mechanism | gain by itself | measured |
+| --- | --- | --- |
+| Coarse columns, the third ranking mechanism | A top 10 of 1 to 30 days over equal sellers takes 0.58, 0.58 and 0.54 ms with them, and 4.2, 3.4 and 3.5 ms without. They add 12 to 29% to its apply. The normalized mix gains nothing that shows. The switch did not cover the columns of segments and pins. | Now, side by side: `bin/bench-rollup equal`, with `requestColumns` disabled |
+| `SimpleRequestParser`; `RequestBatch`; `DirectSocket` | 0.3 to 2.6; 0.8 to 4.3; 1.2 to 4.3 µs a tile, in each of twelve runs | [Earlier](http1-cost.md#each-change-by-itself) |
+| `SimpleJsonParser` | 1.13 µs for a tile in a page, against a noise of 0.4 | [Earlier](production-cost.md) |
+| Slices | With `--replicas 2`, 125,000 to 140,000 tiles/s, against 88,000 without those of sellers and 39,000 to 48,000 without those of totals | [Earlier](partitioned-reads.md#each-change-by-itself) |
+
+## Not tried
+
+- Interleaving the cache misses of the up to 32 requests of a batch. Opening tables and loading blocks are about 9% of the event loops.
+- Numbers instead of objects in `DimensionColumn`. Marking and relocating objects took 6% of the profiled node.
+- One table for all shards of a node.
