@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.snaproll.common.Json;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -80,13 +81,40 @@ final class SourceRulesTest {
     commit(createCommit(0, 0, "p"));
     changeSchema("ALTER TABLE t ADD amount INT");
     assertThat(state.getSources().gaps()).anyMatch(gap -> !gap.hasEnded());
-    long epoch = state.getSources().states().getFirst().claim().epoch();
-    commit(createCommit(epoch, 1, "q"));
+    commit(createCommit(getEpoch(), 1, "q"));
 
     changeSchema("ALTER TABLE t ALTER amount TYPE BIGINT");
 
     assertThat(state.getSources().states().getFirst().phase()).isEqualTo(SourceState.Phase.COPYING);
     assertThat(state.getSources().gaps()).allMatch(SourceGap::hasEnded);
+  }
+
+  /** Otherwise each resync stops again at the value that needs the new type. */
+  @Test
+  @ExpectedFailure("pending replacements")
+  void stoppedCopyOfAnAddedColumnDoesNotDelayAWiderType() {
+    apply(new Command.SetRules(LogRules.CURRENT));
+    changeSchema("ALTER TABLE t ADD amount INT");
+    changeSchema("CREATE VIEW totals AS SELECT id, SUM(amount) AS total FROM t GROUP BY 1");
+    commit(createCommit(getEpoch(), 0, "p"));
+    assertThat(state.getSources().gaps()).allMatch(SourceGap::hasEnded);
+    changeSchema("ALTER TABLE t ADD note TEXT, ALTER amount TYPE BIGINT");
+    apply(new Command.UpdateSource(SOURCE_ID, new SourceStep.Stop(getEpoch(), "out of range")));
+
+    for (Backfill backfill : catalog.getVersions().listActiveBackfills()) {
+      for (int bucketId = 0; bucketId < CONFIG.bucketCount(); bucketId++) {
+        apply(new Command.ReportBackfill(backfill.viewId(), bucketId, null));
+      }
+    }
+
+    assertThat(catalog.getVersions().listActiveBackfills()).isEmpty();
+    assertThat(catalog.getVersions().history().replacedIdsById())
+        .as("pending replacements")
+        .isEmpty();
+  }
+
+  private long getEpoch() {
+    return state.getSources().states().getFirst().claim().epoch();
   }
 
   private void changeSchema(String ddl) {
