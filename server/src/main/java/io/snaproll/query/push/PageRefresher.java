@@ -52,7 +52,7 @@ final class PageRefresher {
   /** Subscriptions and finished reads get the executor between batches. */
   private static final int MAX_BATCH_READ_COUNT = 256;
 
-  private record ViewGrant(int viewId, Grant requiredGrant) {}
+  private record ViewGrant(int viewId, Grant requiredGrant, long snapshotId) {}
 
   private final Environment environment;
   private final MemoryAccount memory;
@@ -231,6 +231,10 @@ final class PageRefresher {
         continue;
       }
       long equalId = page.findEqualSnapshotId(recordedSnapshotId);
+      if (!canRead(page, equalId, readabilityByKey)) {
+        // At that snapshot the view's name may belong to a replacement, with another answer.
+        equalId = page.getSnapshotId();
+      }
       long stalenessMillis =
           stalenessBySnapshotId.computeIfAbsent(equalId, source::getStalenessMillis);
       // In an outage of the lake such a read succeeds, so the default limit is tested less often.
@@ -238,7 +242,7 @@ final class PageRefresher {
           stalenessMillis > page.key.maxStalenessMillis().orElse(DEFAULT_MAX_STALENESS_MILLIS)
               && (page.key.maxStalenessMillis().isPresent()
                   || dueMillis >= HEARTBEAT_INTERVAL_MILLIS);
-      if (isStale || !canRead(page, readabilityByKey)) {
+      if (isStale || !canRead(page, servedSnapshotId, readabilityByKey)) {
         requestRead(page);
       }
       for (Subscription subscription : page.subscriptions) {
@@ -265,11 +269,12 @@ final class PageRefresher {
         PageSource.MIN_UNREADY_MILLIS + Math.floorMod(page.hashCode(), UNREADY_SPREAD_MILLIS));
   }
 
-  private boolean canRead(SharedPage page, Map<ViewGrant, Boolean> readabilityByKey) {
+  private boolean canRead(
+      SharedPage page, long snapshotId, Map<ViewGrant, Boolean> readabilityByKey) {
     for (Query query : page.queries) {
       if (!readabilityByKey.computeIfAbsent(
-          new ViewGrant(query.view().id(), query.requiredGrant()),
-          _ -> source.canRead(query, servedSnapshotId))) {
+          new ViewGrant(query.view().id(), query.requiredGrant(), snapshotId),
+          _ -> source.canRead(query, snapshotId))) {
         return false;
       }
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.common.ByteWriter;
+import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.query.plan.Query;
@@ -51,6 +52,13 @@ final class PageRefresherTest {
     assertThat(heartbeatCount).isPositive();
   }
 
+  @Test
+  void noHeartbeatNamesASnapshotAtWhichTheViewIsReplaced() {
+    for (int seed = 1; seed <= 50; seed++) {
+      new Simulation(seed).runReplacement();
+    }
+  }
+
   private record Task(long timeMillis, long sequence, Runnable action) {}
 
   private static final class Simulation implements Environment, PageSource {
@@ -67,6 +75,7 @@ final class PageRefresherTest {
     private long nowMillis;
     private long taskCount;
     private long heartbeatCount;
+    private long replacementSnapshotId = Long.MAX_VALUE;
 
     Simulation(int seed) {
       this.seed = seed;
@@ -95,6 +104,18 @@ final class PageRefresherTest {
             .isEqualTo(createVersion(client.queries, getServedSnapshotId()).digest());
       }
       return heartbeatCount;
+    }
+
+    /** A replacement takes the view's name without any change record. */
+    void runReplacement() {
+      subscribe();
+      advanceTime(random.nextInt(10_000));
+      replacementSnapshotId = valuesBySnapshotId.size();
+      changes.addChunks(replacementSnapshotId, new ChangeFeed.Chunks(List.of(), true));
+      advanceTime(random.nextInt(2_000));
+      valuesBySnapshotId.add(new int[SELLER_COUNT]);
+      advanceTime(10_000);
+      assertThat(clients.getFirst().hasEnded).as("seed=%d", seed).isTrue();
     }
 
     private void commitSnapshot() {
@@ -166,6 +187,10 @@ final class PageRefresherTest {
         OptionalLong maxStalenessMillis,
         Executor executor,
         RequestContext context) {
+      if (!canRead(queries.getFirst(), getServedSnapshotId())) {
+        return CompletableFuture.failedFuture(
+            new RequestException(ErrorCode.NOT_FOUND, "replaced"));
+      }
       PageVersion version = createVersion(queries, chooseSnapshotId(minSnapshotId));
       CompletableFuture<PageVersion> read = new CompletableFuture<>();
       if (random.nextBoolean()) {
@@ -188,7 +213,7 @@ final class PageRefresherTest {
 
     @Override
     public boolean canRead(Query query, long snapshotId) {
-      return true;
+      return snapshotId < replacementSnapshotId;
     }
 
     @Override
@@ -232,6 +257,7 @@ final class PageRefresherTest {
           new RequestContext(Simulation.this, memory, MemoryPool.QUERIES, "owner");
       PageVersion version;
       long snapshotId;
+      boolean hasEnded;
 
       Client(List<Query> queries, PageVersion version) {
         this.queries = queries;
@@ -254,7 +280,10 @@ final class PageRefresherTest {
       @Override
       public void offerHeartbeat(long equalSnapshotId, long stalenessMillis) {
         heartbeatCount++;
-        assertThat(equalSnapshotId).as("seed=%d", seed).isGreaterThanOrEqualTo(snapshotId);
+        assertThat(equalSnapshotId)
+            .as("seed=%d", seed)
+            .isGreaterThanOrEqualTo(snapshotId)
+            .isLessThan(replacementSnapshotId);
         snapshotId = equalSnapshotId;
         PageVersion current = version;
         // The snapshot may be recorded just before it is served.
@@ -269,7 +298,10 @@ final class PageRefresherTest {
 
       @Override
       public void endWithError(RequestException error) {
-        throw new AssertionError("seed=" + seed, error);
+        if (getServedSnapshotId() < replacementSnapshotId) {
+          throw new AssertionError("seed=" + seed, error);
+        }
+        hasEnded = true;
       }
     }
   }
