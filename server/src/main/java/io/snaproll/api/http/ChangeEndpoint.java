@@ -5,7 +5,9 @@ import com.google.common.primitives.Longs;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.query.coordinate.Answer;
 import io.snaproll.query.coordinate.ServeService;
 import io.snaproll.query.format.ChangedRowWriter;
@@ -38,9 +40,12 @@ final class ChangeEndpoint {
       Set.of("snapshot", "tag", "min_snapshot", "max_staleness_ms");
   private static final Set<String> ORDER_PARAMETERS = Set.of("order_by", "limit");
 
+  private final SchemaCatalog catalog;
   private final BiFunction<ApiRequest, ReadOptions, RequestPin> pinFactory;
 
-  ChangeEndpoint(BiFunction<ApiRequest, ReadOptions, RequestPin> pinFactory) {
+  ChangeEndpoint(
+      SchemaCatalog catalog, BiFunction<ApiRequest, ReadOptions, RequestPin> pinFactory) {
+    this.catalog = catalog;
     this.pinFactory = pinFactory;
   }
 
@@ -93,6 +98,9 @@ final class ChangeEndpoint {
     if (query.offset() > 0) {
       throw refusePaging("offset");
     }
+    if (serve.canRead(List.of(query), toId)) {
+      checkViewIsOlder(query, fromId);
+    }
     RequestContext context = request.context().get();
     RequestContext oldContext = context.createChild();
     return exportRows(serve, request, query, fromId, oldContext)
@@ -108,6 +116,17 @@ final class ChangeEndpoint {
                 exportRows(serve, request, query, toId, context)
                     .thenApply(answer -> encodeChanges(query, fromId, oldRows, answer, context)),
             request.eventLoop());
+  }
+
+  private void checkViewIsOlder(Query query, long fromId) {
+    long firstId = catalog.getVersions().history().getFirstNamedSnapshotId(query.view());
+    if (fromId < firstId) {
+      throw new RequestException(
+          ErrorCode.NOT_FOUND,
+          ("view=%s was created, replaced, refreshed or renamed at snapshot=%d, which is after"
+                  + " %s=%d; export the view at %s instead")
+              .formatted(query.view(), firstId, FROM_SNAPSHOT, fromId, TO_SNAPSHOT));
+    }
   }
 
   private CompletableFuture<Answer> exportRows(

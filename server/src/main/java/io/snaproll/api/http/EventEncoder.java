@@ -24,7 +24,7 @@ final class EventEncoder {
     if (AnswerEncoder.needsStream(answer)) {
       throw new RequestException(
           ErrorCode.UNPROCESSABLE,
-          "the answer at snapshot=%d exceeds the 1 MiB of a subscription; narrow its filters or add a limit"
+          "the answer at snapshot=%d may exceed the 1 MiB of a subscription, by its row count and its longest row; narrow its filters or add a limit"
               .formatted(answer.snapshotId()));
     }
     byte[] prefix = ("id: " + answer.snapshotId() + "\ndata: ").getBytes(ISO_8859_1);

@@ -38,7 +38,7 @@ final class QueryEndpoints {
   private final LogFollower log;
   private final Proposer proposer;
   private final Peers peers;
-  private final ChangeEndpoint changes = new ChangeEndpoint(this::createPin);
+  private final ChangeEndpoint changes;
 
   /** Null on a node without the serve role. */
   private final @Nullable SubscriptionEndpoint subscriptions;
@@ -55,6 +55,7 @@ final class QueryEndpoints {
     this.node = node;
     this.environment = environment;
     this.lake = lake;
+    changes = new ChangeEndpoint(lake.catalog(), this::createPin);
     this.log = log;
     this.proposer = proposer;
     this.peers = peers;

@@ -219,7 +219,8 @@ final class SubscriptionEndpointTest {
     String target =
         "/v1/rollups/days/changes?from_snapshot=%d&to_snapshot=%s"
             .formatted(oldId, answer.get("snapshot_id"));
-    assertThat(server.send(Caller.LOCAL, target, "").body()).contains("not_found", "view=days");
+    assertThat(server.send(Caller.LOCAL, target, "").body())
+        .contains("not_found", "view=days was created, replaced", "export the view");
   }
 
   @Test
