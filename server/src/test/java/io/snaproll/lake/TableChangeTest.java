@@ -62,6 +62,13 @@ class TableChangeTest {
   }
 
   @Test
+  void keepsTheCheckOfAnAddedColumn() throws IOException {
+    log.changeSchema("ALTER TABLE t ADD COLUMN c BIGINT CHECK (c > 0)");
+    log.finishBackfills();
+    assertThat(listChecks()).endsWith("t_c_check VALID");
+  }
+
+  @Test
   void validatesAnAddedCheckAndDropsItIfARowFails() throws IOException {
     log.changeSchema("ALTER TABLE t ADD CHECK (id > 0), ADD CHECK (v > 0) NOT VALID");
     assertThat(listChecks()).endsWith("t_id_check ADDING", "t_v_check NOT_VALID");

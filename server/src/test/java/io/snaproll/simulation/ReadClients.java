@@ -373,6 +373,11 @@ final class ReadClients {
           .filter(tagged -> schemas.history().getReadySnapshotId(tagged) <= requestedSnapshotId)
           .isEmpty();
     }
+    if (requestedSnapshotId != null
+        && requestedSnapshotId <= sendSnapshotId
+        && isStillMaintained(name, requestedSnapshotId)) {
+      return false;
+    }
     Schema previous = schemas.findSchema(sendSnapshotId);
     for (Schema schema : schemas.schemas().subList(previous.version(), schemas.schemas().size())) {
       View view = schema.findView(name).orElse(null);
@@ -385,6 +390,17 @@ final class ReadClients {
       previous = schema;
     }
     return false;
+  }
+
+  /** A retained snapshot keeps a replaced or renamed view while none of its views is dropped. */
+  private boolean isStillMaintained(String name, long snapshotId) {
+    SchemaCatalog.Versions schemas = simulation.history.getSchemas();
+    Schema original = schemas.findSchema(snapshotId);
+    return schemas.getLatest().maintainsNamedViewsOf(original)
+        && original
+            .findView(name)
+            .filter(view -> schemas.history().getReadySnapshotId(view) <= snapshotId)
+            .isPresent();
   }
 
   private static String formatRows(QueryResult result) {

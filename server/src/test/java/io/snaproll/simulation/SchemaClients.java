@@ -86,7 +86,10 @@ final class SchemaClients {
     try {
       definition = SchemaDefinition.capture(base, ddl);
     } catch (SchemaException e) {
-      scheduler.check(e.getMessage().contains("is being replaced"), "%s got %s", ddl, e);
+      boolean hasReplacement =
+          base.views().stream().anyMatch(view -> base.isReplacement(view.id()));
+      scheduler.check(
+          hasReplacement && e.getMessage().contains("is being replaced"), "%s got %s", ddl, e);
       return;
     }
     Command change =

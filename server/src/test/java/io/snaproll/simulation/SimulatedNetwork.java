@@ -111,6 +111,7 @@ final class SimulatedNetwork {
         shardReadCountsByRecipientId.add(recipient.nodeId());
       } else if (type.equals("RegenerateChunks")) {
         scheduler.count(Coverage.REGENERATION);
+        scheduler.trace("%s sends %s to %s", self.nodeId(), message, recipient.nodeId());
       } else if (type.equals("BuildSums")) {
         scheduler.count(Coverage.TAG_BUILT_IN_BULK);
         scheduler.trace("%s sends %s to %s", self.nodeId(), message, recipient.nodeId());

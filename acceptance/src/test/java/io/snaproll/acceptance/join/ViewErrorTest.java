@@ -85,9 +85,6 @@ class ViewErrorTest {
     long earlierId = commitRows("visits", 3, id -> formatVisit(id, 1, 1));
     long failedId = commitRows("visits", REPEATED_ROW_COUNT, id -> formatVisit(id, 2, 2));
     assertPairsHaveFailed(failedId, REPEATED_ROW_COUNT);
-    waitUntil(
-        "the schema lists the failure",
-        () -> JoinClient.fetchViewState(cluster.getClient(2), "pairs").equals("failed"));
 
     cluster.killAllNodes();
     Directories.deleteDirectory(cluster.getNode(1).getDataDirectory());
@@ -95,6 +92,9 @@ class ViewErrorTest {
     long amendedId = commitRows("visits", REPEATED_ROW_COUNT, id -> formatVisit(id, 3, id / 2));
     assertPairsHaveFailed(amendedId, 2);
     assertAnswer("pairs?snapshot=" + earlierId, "[[0,9]]");
+    waitUntil(
+        "the schema lists the failure",
+        () -> JoinClient.fetchViewState(cluster.getClient(2), "pairs").equals("failed"));
 
     ApiClient admin = cluster.getClient(0);
     JoinClient.changeSchema(admin, "DROP MATERIALIZED VIEW pairs").requireStatus(200);

@@ -75,6 +75,8 @@ class PostgresClientsTest {
     assertConnectionRefused("sslmode=disable&password=" + issueToken(ANALYST), "28000");
     assertConnectionRefused("sslmode=require&password=guess", "28P01");
     assertConnectionRefused(
+        "password=" + issueToken(new Caller(AccessRole.METRICS, "m", null)), "42501");
+    assertConnectionRefused(
         "options=-c%20timezone_abbreviations=India&password=" + issueToken(ANALYST), "0A000");
   }
 
