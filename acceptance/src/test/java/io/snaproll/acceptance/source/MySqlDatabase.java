@@ -5,12 +5,15 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.snaproll.acceptance.harness.Directories;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 
 /** MySQL with GTIDs, whose primary writes binlog file 6 and whose replica writes file 1. */
 public final class MySqlDatabase extends SourceDatabase {
+  private static final String SOCKET_NAME = "mysql.sock";
+
   public MySqlDatabase() throws IOException {}
 
   /** Skips the test if MySQL is missing. */
@@ -35,7 +38,7 @@ public final class MySqlDatabase extends SourceDatabase {
               serverIndex,
               "--port=" + getPort(serverIndex),
               "--bind-address=127.0.0.1",
-              "--socket=mysql.sock",
+              "--socket=" + SOCKET_NAME,
               "--mysqlx=OFF",
               "--server-id=" + (serverIndex + 1),
               "--gtid-mode=ON",
@@ -52,6 +55,20 @@ public final class MySqlDatabase extends SourceDatabase {
             + getPort(PRIMARY));
     executeSql(REPLICA, "START REPLICA");
     executeSql("CREATE DATABASE shop");
+  }
+
+  /**
+   * After SIGKILL the socket's lock file names the old process id, and mysqld refuses to start if
+   * any process or thread has that id by now.
+   */
+  @Override
+  void restartServer(int serverIndex) {
+    try {
+      Files.deleteIfExists(getDataDirectory(serverIndex).resolve(SOCKET_NAME + ".lock"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    super.restartServer(serverIndex);
   }
 
   private List<String> buildCommand(int serverIndex, String... arguments) {
