@@ -14,9 +14,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
 /** SQL on the ports of real nodes, where most reads need another node's shards. */
+@Order(3)
 class SqlTest {
   private static final String TOTAL_SQL =
       "SELECT snapshot_id(), SUM(net_cents) FROM seller_daily_revenue WHERE currency = 'USD'";

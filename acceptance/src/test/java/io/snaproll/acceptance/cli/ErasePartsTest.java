@@ -21,9 +21,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
 /** A command whose keys exceed the limit of one erasure. */
+@Order(3)
 class ErasePartsTest {
   @AutoClose
   private final Cluster cluster =

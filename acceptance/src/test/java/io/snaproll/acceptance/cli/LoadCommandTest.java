@@ -31,9 +31,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
 /** {@code snaproll load}, on one node. */
+@Order(3)
 class LoadCommandTest {
   private static final String HEADER =
       "order_id,version,seller_id,order_time,currency,status,amount_cents,refund_cents\n";

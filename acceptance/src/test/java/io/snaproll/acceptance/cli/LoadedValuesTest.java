@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A value of a file is in the lake exactly, or the file is refused. */
+@Order(3)
 class LoadedValuesTest {
   private static final String PYTHON = System.getenv("PYICEBERG_PYTHON");
   private static final int SEED_COUNT = Integer.getInteger("snaproll.parquet.seeds", 1);

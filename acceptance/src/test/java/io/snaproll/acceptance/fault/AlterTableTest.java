@@ -31,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Columns and tables are altered and dropped under amendments and reads, with kills and a lost
  * disk. Seller 0 has only the rows that the test spells out.
  */
-@Order(3)
+@Order(2)
 class AlterTableTest {
   private static final String SCHEMA_DDL =
       """

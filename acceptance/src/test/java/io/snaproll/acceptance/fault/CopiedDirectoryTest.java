@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Order;
 
 /** Each process reaches a lake directory through a symbolic link of its own. */
+@Order(3)
 class CopiedDirectoryTest extends CopiedLakeContract {
   @Override
   protected Path getVolume(Store store) {

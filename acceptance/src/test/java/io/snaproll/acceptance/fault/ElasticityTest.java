@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Drains, removes, adds and restarts nodes under the history checker. The report lists the refusals
  * and gaps of each step; system properties raise the load to measure them.
  */
-@Order(2)
+@Order(1)
 class ElasticityTest {
   private static final int EVENT_RATE = Integer.getInteger("snaproll.elasticity.events", 2_000);
   private static final int QUERY_RATE = Integer.getInteger("snaproll.elasticity.queries", 200);

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
  * Restarts under load, after maintenance has begun to delete files. The workload holds one tag and
  * one pin throughout, which every node must answer at the end.
  */
-@Order(2)
+@Order(1)
 @Execution(ExecutionMode.CONCURRENT)
 class RecoveryTest {
   private static final List<String> DERIVED_DIRECTORIES =

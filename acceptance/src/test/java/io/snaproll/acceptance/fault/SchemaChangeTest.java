@@ -28,11 +28,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Schema changes on three nodes with two replicas of each shard, under live amendments. */
+@Order(3)
 class SchemaChangeTest {
   private static final int ORDER_COUNT = 500_000;
   private static final int LOAD_BATCH_SIZE = 20_000;

@@ -35,9 +35,11 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
 /** Nodes that consume a real broker. */
+@Order(3)
 class KafkaIngestTest {
   @AutoClose private static KafkaBroker broker;
   @AutoClose private static Cluster cluster;

@@ -19,10 +19,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Responses that exceed the caller's share of their memory pool arrive whole. */
+@Order(3)
 class LargeResponseTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final String VIEW_DDL =

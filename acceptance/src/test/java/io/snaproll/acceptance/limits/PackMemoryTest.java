@@ -23,10 +23,12 @@ import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A node with the smallest documented heap packs a backlog, and then rebuilds from the packs. */
+@Order(3)
 class PackMemoryTest {
   @TempDir private Path directory;
 

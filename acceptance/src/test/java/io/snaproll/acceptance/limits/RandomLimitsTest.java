@@ -41,7 +41,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * must be refused or become visible on every node, also after a restart. {@code
  * -Dsnaproll.limits.seeds=1..100} runs more seeds.
  */
-@Order(3)
+@Order(2)
 class RandomLimitsTest {
   private static final int STEP_COUNT = 8;
   private static final int MAX_VIEW_COUNT = 100;

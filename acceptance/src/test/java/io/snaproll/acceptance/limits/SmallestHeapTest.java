@@ -12,10 +12,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A node starts with 224 MiB, although the manual requires 512. */
+@Order(2)
 class SmallestHeapTest {
   private static final int REQUEST_ROW_COUNT = 50_000;
   private static final int ROW_COUNT = 30_000_000;

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** A table's current rows, over HTTP, in SQL and in Iceberg, against a model of the events. */
+@org.junit.jupiter.api.Order(3)
 class CurrentRowsTest {
   private static final String ENABLE_DDL =
       "ALTER TABLE orders SET (time_column = \\u0027order_time\\u0027, sort_columns ="

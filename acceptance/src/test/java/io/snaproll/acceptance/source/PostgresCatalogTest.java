@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * DDL on a source's table. The statements of a case are one transaction, so the node sees only
  * their result, as it does when it was down meanwhile.
  */
-@Order(3)
+@Order(2)
 @Execution(ExecutionMode.CONCURRENT)
 final class PostgresCatalogTest {
   private static final String LAKE_COLUMNS =
