@@ -14,6 +14,20 @@ Only the chosen options were built, so the others have arguments and no numbers.
 
 ## Test
 
-`RollingUpgradeTest` runs a build that supports one more level, which exists only in test code. It replaces one node at a time under the history checker, and raises the level. No tile was refused (one run of 84 s, busy machine). A run at a load average of 340 refused none during its five restarts, but 60 of 23,792 outside them, and failed. Its leader had stalled for 3 s before the first restart; the refusals have no recorded times, so that cause is likely but not shown.
+`RollingUpgradeTest` runs a build that supports one more level, which exists only in test code. It replaces one node at a time under the history checker, and raises the level. No tile was refused (one run of 84 s, busy machine).
+
+Its first assertion, that no tile is refused, measured the machine. Two runs at a load average of 340 to 400 had 60 and 59 refusals, of unrecorded kinds. Three runs with a record, at a load average of 110 to 170 on 32 cores:
+
+| run | before the first SIGTERM | later | run queue delay of the commit path, per second |
+| --- | --- | --- | --- |
+| 1 | 68 | 0 | not measured |
+| 2 | 18 | 0 | 1.5 s or more at each refusal; about 0.8 s in the rest of the run |
+| 3, confined to 8 of the cores | 46 | 3, on one node that lagged for a moment | 1.5 s or more at each refusal |
+
+Each was a 503 for a snapshot that was late. All but three came within 25 s of the first start, when the JVMs are cold. The delay is the sum over the stages (log, transport, merge, apply) of the time for which their most delayed thread was runnable without a processor.
+The common commit interval was a suspect, but it delays an entry by at most a quarter of its interval. So was the challenge after a gap in the sentinels, which no run has excluded as an addition to a stall of over 4 s; run 2 had no such gap in commits.
+
+A refusal must now be of that kind, with a delay of at least 1 s per second. Waiting for a failover adds no delay. A threshold of 0.8 s for a whole read would have accepted almost any refusal on a busy machine.
+A busy machine can still hide a short stall that a restart causes, so `RollingRestartScenarioTest` allows no refusal in simulated time.
 
 That level changes only the number. So the test shows that a node writes at the lake's level and that the fence holds. It cannot show that a later release keeps the earlier formats: each release needs this test against the real previous one.

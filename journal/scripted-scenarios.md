@@ -31,6 +31,7 @@ Each was applied alone to the production code. Every scenario failed under all f
 | `slowApplyOfFewRowsHoldsIngest` | The age of invisible events is 0 |
 | `laggingNodeFindsAnAddedView`, `laggingNodeFindsAReplacedView` | `SchemaRetry` does not retry a parse; a read |
 | `repairOfATagSurvivesALaterSnapshotThatExceedsTheHeap` (1176) | `SnapshotSpill` does not call `coverHolds` |
+| `otherNodesAnswerEveryReadOfTheLatestWrite` | A bucket has one owner. The scenario survives an unannounced shutdown, and `listLiveOwners` without the second owner |
 
 Past defects that already had a scripted unit test were put back too, and each test failed: a shared 503 (`ScanCacheTest`), a sync on a hung store
 (`LogFollowerTest`), a stalled replica that holds ingest (`IngestServiceTest`), packs that a pin keeps (`LakeStateTest`), a returning node's buckets

@@ -10,23 +10,37 @@ import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Launcher;
 import io.snaproll.acceptance.harness.Node;
 import io.snaproll.acceptance.harness.Waiting;
+import io.snaproll.acceptance.history.HistoryStatistics;
+import io.snaproll.acceptance.history.HistoryStatistics.RefusedQuery;
 import io.snaproll.acceptance.history.Operation;
 import io.snaproll.acceptance.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Replaces this build with a {@link NextRelease}, one node at a time, under the history checker.
+ * Replaces this build with a {@link NextRelease}, one node at a time, under the history checker. A
+ * node may refuse a tile only for a snapshot that is late, and only if the operating system
+ * withheld the processor throughout the read and the second before it. {@code
+ * RollingRestartScenarioTest} allows no refusal at all, in simulated time.
  */
 @Order(2)
 class RollingUpgradeTest {
   private static final int SNAPSHOTS_PER_STEP = 30;
+
+  /** A node that is already late refuses at once, so the delay may precede the read. */
+  private static final long LOOKBACK_MILLIS = 1_000;
+
+  private static final Pattern LATE_SNAPSHOT =
+      Pattern.compile(
+          "no replica reached the requested snapshot|its shards are at snapshot"
+              + "|and lacks min_snapshot|is ahead of this node|ms stale; retry");
 
   @AutoClose
   private final Cluster cluster =
@@ -37,6 +51,8 @@ class RollingUpgradeTest {
           .addNode("serve")
           .addNode("ingest")
           .startCluster();
+
+  @AutoClose private final RunQueueMonitor runQueues = new RunQueueMonitor(cluster.getNodes());
 
   @AutoClose
   private final Workload workload =
@@ -49,7 +65,21 @@ class RollingUpgradeTest {
     Workload.Result result = workload.runScenario(() -> upgradeCluster(next));
 
     assertClean(result);
-    assertThat(result.report().statistics().countRefusedQueries()).as("%s", result).isZero();
+    HistoryStatistics statistics = result.report().statistics();
+    assertThat(statistics.listRefusedQueries())
+        .as("%s", result)
+        .hasSize(Math.toIntExact(statistics.countRefusedQueries()))
+        .allSatisfy(this::assertCausedByStarvation);
+  }
+
+  private void assertCausedByStarvation(RefusedQuery query) {
+    Operation.ReadRefused refusal = query.refusal();
+    long startMillis = refusal.read().sentMillis() - LOOKBACK_MILLIS;
+    assertThat(refusal.status()).isEqualTo(503);
+    assertThat(refusal.detail()).containsPattern(LATE_SNAPSHOT);
+    assertThat(runQueues.measureDelayMillis(startMillis, query.timeMillis()))
+        .as("run queue delay in ms")
+        .isGreaterThanOrEqualTo(query.timeMillis() - startMillis);
   }
 
   private void upgradeCluster(NextRelease next) {
