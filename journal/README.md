@@ -22,6 +22,7 @@ These files record the key design decisions: the problem, the options with their
 - [The write path's share of a node](write-path-cost.md)
 - [The write path on S3: processor time and bursts](write-path-on-s3.md)
 - [The write path beside operators](write-path-with-operators.md)
+- [One commit of all nodes in each interval](commit-interval.md)
 - [The commit log and failover](commit-log.md)
 - [Commit times under a wrong wall clock](commit-clock.md)
 - [Event files and packing](event-files-and-packing.md)

@@ -202,3 +202,61 @@ With the heap touched at the start, one further run of the new commit passed 151
 [tile-profile.md](tile-profile.md) has the measurements of the last three, the profile, the roofline and what failed.
 
 **What stands in the way of 250,000.** The events take 3.8 to 4.5 of the 12 cores. With a tenth idle, a tile must then cost 25 to 28 µs, of which the kernel takes 14. It costs 33 to 41.
+
+## The write path again
+
+Old is c86591e5 and new is 6f9ef0d4, alternately on one guest. Each run started three jobs at once, on disjoint cores and one disk, with a timeout of 246 s.
+
+```sh
+BENCH='bin/snaproll bench --workload normalized --profile'
+taskset -c 0-15 $BENCH --port 9310 --events-only hold --warm-up 30s --duration 20s --skip-verify &
+taskset -c 16-23 $BENCH --port 9410 --nodes 1 --events-only search --event-rate 180000 --duration 20s --warm-up 20s --skip-verify &
+taskset -c 24-31 $BENCH --port 9510 --server flink --history-events 3000000 --ingest 5000 --duration 60s --warm-up 5s &
+```
+
+| run | host wait, s | one node's steps, thousands of events/s; failed ones in parentheses | µs an event; visible p50 and p99, ms | Flink, events/s | ratio | three nodes at 87,000, µs an event |
+| --- | --- | --- | --- | --- | --- | --- |
+| Old 1 | 84 | (180), 155, 168, **174** | 21.5; 263 and 479 | 41,687 | 4.2 | 69.5 |
+| New 1 | 1 | 180, 209, 281, (509), (395), (338), **309** | 12.7; 446 and 900 | 46,432 | 6.7 | 50.9 |
+| Old 2 | 40 | (180), 155, 168, **174** | 19.5; 170 and 347 | 49,043 | 3.5 | 69.4 |
+| New 2 | 6 | 180, 209, (281), 245, 263, **272** | 13.2; 315 and 729 | 48,450 | 5.6 | 52.3 |
+| Old 3 | 6 | 180, 209, (281), 245, (263), **254** | 15.2; 223 and 589 | 50,049 | 5.1 | 63.7 |
+| New 3 | 0 | 180, 209, **281**, (509), (395), (338), (309) | 13.3; 406 and 761 | 51,585 | 5.4 | 44.6 |
+
+The host slowed the old runs 1 and 2, and a failed first step capped their searches, so only run 3 is a fair comparison. Against it, the median is **1.1 times the events, and three nodes take a fifth less time**.
+300,000 events/s passed in one run of three. The other two jobs had ended before the highest steps, and Flink had half of the history.
+
+**The timeout ended all three new searches before their final check,** and two of them before they had converged. The final state equalled the model in the three old searches, in all jobs of three nodes and of Flink, and in the six searches below.
+
+| one node at its highest step, µs an event | bound | old 3 | new 1, 2, 3 |
+| --- | --- | --- | --- |
+| Key and operator buckets | 1.3 | 8.7 | 6.9; 7.1; 6.9 |
+| Applying changes | | 1.6 | 1.2; 1.3; 1.4 |
+| HTTP, parsing and small files | 0.6 | 1.4 | 1.3; 1.4; 1.4 |
+| Flushes and change logs | 0.5 | 0.8 | 0.7; 0.7; 0.7 |
+| Compactions and index checkpoints | 0.5 | 0.7 | 0.6; 0.8; 0.8 |
+| Packs and shard checkpoints | | 0.5 | 0.7; 0.7; 0.7 |
+| Collector and compiler | | 1.0 | 0.9; 0.8; 0.9 |
+| Cores: user, kernel, idle, % | | 82, 13, 6 | 89, 7, 5; 81, 8, 11; 86, 7, 8 |
+| Written to disk, MB/s | | 166 | 178; 187; 161 |
+
+The bounds are [the earlier estimates](write-path-with-operators.md#profile-and-roofline), and the hand-coded views. The node is at six times its limit of 2.1 µs, half of it in the buckets.
+[The commit interval](commit-interval.md) and [the operators](operator-speed.md#the-second-pass) say what each change gained.
+
+**Wrong guess.** Some steps fail with idle cores, and I suspected flushes of low priority and the heap's growth. In five nodes side by side at 240,000 events/s, no merge waited over 250 ms for a flush, and ZGC logged no allocation stall.
+But in two of three runs, a commit of every node took 1 to 2 s, which points to the shared disk. All five were overloaded, and then an event cost up to 25 µs.
+
+### A hot seller, and state beyond memory
+
+At e04fdbae, with 2,000,000 events of history; three runs of four single nodes side by side. The final state equalled the model in all twelve.
+
+| job | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| Highest passing events/s, steps of 15 s | 213,310 | 244,880 | 244,880 |
+| The same with `--hot-seller` | 125,281 | 244,880 | 244,880 |
+| `--ingest 5000` four times for 38 s, with a heap of 3 GiB; thousands of events/s | 160, 162, 173, 190 | 211, 180, 178, 208 | 230, 190, 168, 211 |
+| The same under `bin/limit-memory 4300` | 136, 89, 93, 104 | 150, 78, 93, 130 | 161, 75, 87, 132 |
+| Its index and operators at the end; its page cache, MiB | 1,613; 397 | 1,716; 431 | 1,752; 446 |
+
+The hot seller costs no processor time on one node. Its first run failed steps with over a third of the cores idle, and I did not find why.
+State of four times the page cache left 55 to 63% of the rate in the last interval, and 39 to 55% in the worst. That state is smaller than the heap; four times the whole memory was not run.

@@ -59,3 +59,29 @@ Changing every exchange rate restated 1.8M orders at 0.56 µs each, and the long
 | Appending to a large key that only joins read | Saves about 1.2 µs and a third of the stored bytes. The bytes would depend on the snapshots, not only on the rows, and retractions would need a consolidation. |
 | One difference instead of an old and a new row, where flows only add a group's sums | 0.6 fewer rows through flows, about 0.4 µs. |
 | Replicating the small side of a join | No gain in processor time. It would spread one exchange rate's orders over all buckets. |
+
+## The second pass
+
+I replayed generated events through all 36 buckets on 4 threads, with real run files: 4M rows of history, 1M of warm-up and 3M measured, in snapshots of 60,000. All variants gave equal sums for the shards.
+Those of one round ran side by side, once each, at a load average of 60 to 400. Equal variants differed by 5%.
+
+| round | variant, each with those above it | key buckets, stage 1, stage 2, flush: ns an event | sum | system calls that read |
+| --- | --- | --- | --- | --- |
+| 1 | Before | 1,903; 4,984; 2,266; 859 | 10,013 | 0.56 |
+| 1 | Blocks of resident runs are copied from a mapping | 1,765; 4,590; 1,858; 839 | 9,053 | 0.07 |
+| 1 | A key bucket prefetches its own rows, 64 at a time | 1,610; 4,542; 1,912; 833 | 8,899 | 0.07 |
+| 1 | A cache probe without branches, short copies as two words, arrays for two maps; lookups in batches of 256, which was not kept | 1,496; 4,476; 1,839; 872 | 8,684 | 0.07 |
+
+Only the mapping's gain exceeds the noise by itself. It took lookups from 13.8% to 8.6% of the samples. A mapping alone would serialize the reads of a cold run, so one read in 16 stays a system call that cannot wait, and a miss switches the run back.
+
+| not kept | result |
+| --- | --- |
+| A cache of values three times as large | 0.53 reads instead of 0.56: most are the first read of a page since it was written. |
+| Compact object headers | 7% fewer bytes allocated, and no time. |
+| Descents in lockstep with prefetches, a separate table of leaves, and direct calls of constants | 8,793 ns against 7,965 and 8,410; at most 3% better relative to the unchanged flush. |
+| Slices of 48 rows; higher inlining limits | Within the noise. |
+| G1 | 6% here, and 6, 10 and 12% of a saturated node in three runs side by side. The collector is chosen for the tiles' tails. |
+| A second replica that only follows checkpoints | Not built. It would save about 10 of three nodes' 50 µs, but a failover would replay up to 35 s of events, an estimated 2.5 s instead of 0.4. |
+| A second replica that stores rows and runs no operator | Not built. It would save about 5 µs, and end the comparison of replicas. |
+
+The profile is flat again: of the replay's time, storage reads take 19%, its writes and flushes 17%, joins and their flows 22%, the trees 16%, key buckets 16% and the batches 8%.
