@@ -12,10 +12,12 @@ import io.snaproll.schema.Grant;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,9 @@ final class PageRefresher {
   private final Queue<SharedPage> delayedPages =
       new PriorityQueue<>(Comparator.comparingLong(page -> page.nextReadMillis));
   private final OwnerQueue queuedPages = new OwnerQueue();
+
+  /** A read of these would miss their changes, and delay the next one by a whole interval. */
+  private Set<SharedPage> pagesWithUnservedChanges = new LinkedHashSet<>();
 
   /** The pages know of all changes up to this snapshot. */
   private long recordedSnapshotId = -1;
@@ -132,6 +137,7 @@ final class PageRefresher {
   private void closePage(SharedPage page) {
     page.state = State.CLOSED;
     pagesByKey.remove(page.key);
+    pagesWithUnservedChanges.remove(page);
     index.removePage(page);
   }
 
@@ -173,7 +179,7 @@ final class PageRefresher {
 
   private void recordAppliedChanges() {
     // A snapshot's chunks are queued before it is served, so this order sees all of them.
-    servedSnapshotId = source.getServedSnapshotId();
+    updateServedSnapshotId();
     long previousId = recordedSnapshotId;
     for (ChangeQueue.Entry entry = changes.pollEntry();
         entry != null;
@@ -195,6 +201,16 @@ final class PageRefresher {
     recordUnknownChanges(recordedSnapshotId + 1, servedSnapshotId);
   }
 
+  private void updateServedSnapshotId() {
+    long previousId = servedSnapshotId;
+    servedSnapshotId = source.getServedSnapshotId();
+    if (servedSnapshotId != previousId) {
+      Set<SharedPage> pages = pagesWithUnservedChanges;
+      pagesWithUnservedChanges = new LinkedHashSet<>();
+      pages.forEach(this::requestReadIfOutdated);
+    }
+  }
+
   private void recordUnknownChanges(long firstId, long lastId) {
     if (firstId <= lastId) {
       pagesByKey.values().forEach(page -> recordChanges(page, firstId, lastId));
@@ -204,7 +220,13 @@ final class PageRefresher {
 
   private void recordChanges(SharedPage page, long firstId, long lastId) {
     page.recordChanges(firstId, lastId);
-    if (page.isOutdated()) {
+    requestReadIfOutdated(page);
+  }
+
+  private void requestReadIfOutdated(SharedPage page) {
+    if (servedSnapshotId >= 0 && page.isOutdatedOnlyAfter(servedSnapshotId)) {
+      pagesWithUnservedChanges.add(page);
+    } else if (page.isOutdated()) {
       requestRead(page);
     }
   }
@@ -363,9 +385,7 @@ final class PageRefresher {
         statistics.versionCount.increment();
       }
     }
-    if (page.isOutdated()) {
-      requestRead(page);
-    }
+    requestReadIfOutdated(page);
   }
 
   /** A failover would otherwise make all subscribers connect again at once. */

@@ -28,7 +28,7 @@ final class SharedPage {
 
   enum State {
     IDLE,
-    /** It waits for the end of its interval, or for the publication of its changes. */
+    /** It waits for the end of its interval. */
     DELAYED,
     /** It waits for its owner's turn. */
     QUEUED,
@@ -72,6 +72,11 @@ final class SharedPage {
 
   boolean isOutdated() {
     return changedSnapshotId > snapshotId;
+  }
+
+  /** Returns whether it is outdated only by snapshots after {@code servedSnapshotId}. */
+  boolean isOutdatedOnlyAfter(long servedSnapshotId) {
+    return isOutdated() && unchangedSnapshotId >= servedSnapshotId;
   }
 
   /** Records that any of the snapshots from {@code firstId} to {@code lastId} may change it. */

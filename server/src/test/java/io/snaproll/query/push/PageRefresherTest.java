@@ -59,6 +59,13 @@ final class PageRefresherTest {
     }
   }
 
+  @Test
+  void readsAPageOnceAfterItsChangeIsServed() {
+    for (int seed = 1; seed <= 50; seed++) {
+      new Simulation(seed).runSlowApply();
+    }
+  }
+
   private record Task(long timeMillis, long sequence, Runnable action) {}
 
   private static final class Simulation implements Environment, PageSource {
@@ -70,6 +77,7 @@ final class PageRefresherTest {
     private final MemoryAccount memory = new MemoryAccount(1 << 30);
     private final List<int[]> valuesBySnapshotId = new ArrayList<>(List.of(new int[SELLER_COUNT]));
     private final List<Client> clients = new ArrayList<>();
+    private final SubscriptionStatistics statistics = new SubscriptionStatistics();
     private final ChangeQueue changes;
     private final PageRefresher refresher;
     private long nowMillis;
@@ -81,7 +89,7 @@ final class PageRefresherTest {
       this.seed = seed;
       random = new Random(seed);
       changes = new ChangeQueue(random.nextBoolean() ? 300 : 1 << 20);
-      refresher = new PageRefresher(this, memory, this, new SubscriptionStatistics(), changes, 1);
+      refresher = new PageRefresher(this, memory, this, statistics, changes, 1);
     }
 
     long run() {
@@ -116,6 +124,21 @@ final class PageRefresherTest {
       valuesBySnapshotId.add(new int[SELLER_COUNT]);
       advanceTime(10_000);
       assertThat(clients.getFirst().hasEnded).as("seed=%d", seed).isTrue();
+    }
+
+    void runSlowApply() {
+      subscribe();
+      advanceTime(1_000);
+      for (int sellerId = 0; sellerId < SELLER_COUNT; sellerId++) {
+        boolean isLast = sellerId == SELLER_COUNT - 1;
+        changes.addChunks(1, new ChangeFeed.Chunks(List.of(encodeRecord(sellerId)), isLast));
+      }
+      advanceTime(1_000);
+      assertThat(statistics.getReadCount()).as("seed=%d", seed).isZero();
+
+      valuesBySnapshotId.add(new int[SELLER_COUNT]);
+      advanceTime(40);
+      assertThat(statistics.getReadCount()).as("seed=%d", seed).isOne();
     }
 
     private void commitSnapshot() {
