@@ -123,3 +123,7 @@ Its one failed step, at 156,600, had 5 to 7% idle. No safepoint after the histor
 - Interleaving the cache misses of the up to 32 requests of a batch. Opening tables and loading blocks are about 9% of the event loops.
 - Numbers instead of objects in `DimensionColumn`. Marking and relocating objects took 6% of the profiled node.
 - One table for all shards of a node.
+
+## A third question for a borrowed machine
+
+With heaps that are touched before the run, does the standard workload still pass less than on release 3? And what is the latency of 40,000 subscriptions, which no run on the loaded development machine could give?
