@@ -260,3 +260,21 @@ At e04fdbae, with 2,000,000 events of history; three runs of four single nodes s
 
 The hot seller costs no processor time on one node. Its first run failed steps with over a third of the cores idle, and I did not find why.
 State of four times the page cache left 55 to 63% of the rate in the last interval, and 39 to 55% in the worst. That state is smaller than the heap; four times the whole memory was not run.
+
+### The same search with its final check
+
+Those searches lacked their final check, so they were repeated at 2464ec26 on a guest whose vCPUs waited for the host for at most 1.4 s a run. Flink ran beside each, with the whole history. All six final states equalled the model.
+
+```sh
+BENCH='bin/snaproll bench --workload normalized'
+taskset -c 0-15 $BENCH --port 9410 --nodes 1 --events-only search --event-rate 250000 --duration 20s --warm-up 20s --skip-verify &
+taskset -c 16-31 $BENCH --port 9510 --server flink --ingest 5000 --duration 60s --warm-up 5s &
+```
+
+| run | events/s | µs an event, in the last step | Flink's events/s | ratio |
+| --- | --- | --- | --- | --- |
+| 1 | 241,379 | 15.4 | 51,572 | 4.7 |
+| 2 | 241,379 | 14.6 | 51,073 | 4.7 |
+| 3 | 250,000 | 15.0 | 47,948 | 5.2 |
+
+**They do not confirm the 272,000 to 309,000 above,** and the manual has these figures. They differ in the guest, in the later commits, and in the start: a search from 250,000 that fails its first step never tries a higher rate. Which of the three it is was not measured.

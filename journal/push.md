@@ -18,6 +18,8 @@ A snapshot that was spilled or dropped outdates every page. Equal pages are read
 | 7,680 subscriptions of two queries on an idle node with `-Xmx256m` | 8.7 KB of heap each with its connection, and 6.3 KB reserved. No read. The next got 429. |
 | 1,000 through HAProxy, 5,000 events/s, load average 79 on 32 cores | Commit to push p50 19 ms and longest 425 ms, over only 45 commits of sampled pages. 3,314 checked answers equalled the model. |
 | 40,000, 87,000 events/s, five attempts at load averages of 100 to 240 | **No latency was obtained.** Other jobs left a node under 2 cores, and four attempts missed their targets before any subscription. One held all 40,000 for a step with 85,000 events/s and no wrong answer, and was cut off by an outer timeout. The others did not open them all. |
+| 40,000, on a guest whose host took about 60% of its time | It missed its target without subscriptions too. With them, a third or more of the tiles failed in some steps, and a timeout ended the run. Opening them took 128 s. Starved nodes do not shed subscriptions in favour of tiles soon enough. |
+| 40,000, on a quiet guest, one run | Opened in 30 s, with no reconnect. Commit to push p50 109 ms, p99 426 ms, and one sample of 9,815 at 3.9 s, which is unexplained. 17,911 pushes/s; HAProxy took 2.7 cores. The final state equalled the model. |
 
 The benchmark measures from each commit with a new order of a sampled seller. An event's `committed_at` would hide the commits that it combines.
 With `ulimit -n` 20,000, a HAProxy holds 9,953 clients, so the benchmark runs five. A node reserved 8,192 descriptors, which left three nodes 35,000 connections; it now reserves a quarter.

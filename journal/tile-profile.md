@@ -127,3 +127,13 @@ Its one failed step, at 156,600, had 5 to 7% idle. No safepoint after the histor
 ## A third question for a borrowed machine
 
 With heaps that are touched before the run, does the standard workload still pass less than on release 3? And what is the latency of 40,000 subscriptions, which no run on the loaded development machine could give?
+
+Release 3 alternately with 2464ec26: `bench --start-rate 240000 --duration 10s --warm-up 30s --skip-verify --node-java-options '-Xmx8g -Xms8g -XX:+AlwaysPreTouch'`. Every final state equalled the model.
+
+| run | release 3, tiles/s | steal, s | new, tiles/s | steal, s |
+| --- | --- | --- | --- | --- |
+| 1 | 200,253 | 462 | 186,968 | 359 |
+| 2 | 200,253 | 210 | 200,253 | 48 |
+| 3 | 223,448 | 17 | 249,600 | 28 |
+
+The medians are equal, and the least disturbed pair favours the new build. The host's noise is larger than any difference, so this neither shows a regression nor excludes a small one. The subscriptions are in [push.md](push.md).
