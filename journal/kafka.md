@@ -37,3 +37,15 @@ A second series on the same loaded cores gave 140,000, 221,000 and 300,000 for J
 
 Those figures are of release 1. Neither format was profiled. The likely limit is the one thread, so decoding partitions in parallel is the next thing to try.
 A node without Kafka options loads no class of the Kafka client.
+
+## Avro and nested fields
+
+None of these options was timed.
+
+| question | options | chosen, and why |
+| --- | --- | --- |
+| The decoder | The library's generic reader; or a walk of the writer's schema | The walk. The generic reader allocates the length that a corrupt record claims, and would end the node. |
+| The way to a row | Write columns directly; or produce an event's JSON | JSON, so that one parser validates every value. It costs an encoding and a parse for each record. |
+| A registry that is down | An invalid record; or a stop that no skip passes | The stop. An outage would otherwise send a whole topic to the dead letters. |
+
+**Wrong guess.** I replaced each nested value that no column needs with null. `_deleted` is no column, so a delete in Avro's JSON form of a union became an upsert. An independent test found it.

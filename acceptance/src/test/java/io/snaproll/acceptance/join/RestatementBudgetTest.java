@@ -74,6 +74,7 @@ class RestatementBudgetTest {
 
     long changedId = commitPrice(2, 3);
 
+    assertThat(client.queryRollup("revenue?snapshot=" + changedId).status()).isEqualTo(409);
     waitUntil("revenue is restating", () -> fetchState("revenue").equals("restating"));
     for (String viewName : new String[] {"revenue", "best_revenue"}) {
       Response refusal = client.queryRollup(viewName + "?snapshot=" + changedId);

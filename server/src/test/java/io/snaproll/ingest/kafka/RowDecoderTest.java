@@ -148,6 +148,7 @@ class RowDecoderTest {
         "{'id':1} {'id':2}",
         "[1]",
         "{'a':[{'b':1}]}",
+        "{'a':7}",
         "{'id':1,'_deleted':{'boolean':true}}",
         "{'id':1e99999}"
       })
