@@ -8,6 +8,7 @@ import io.snaproll.acceptance.harness.Waiting;
 import io.snaproll.acceptance.history.Operation;
 import io.snaproll.acceptance.history.Read;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -28,6 +29,7 @@ final class SnapshotHolder extends RandomReader {
   private final List<? extends Endpoint> nodes;
   private final int holderIndex;
   private final BooleanSupplier isRunning;
+  private final Set<String> receivedPinIds = new HashSet<>();
 
   SnapshotHolder(
       Context context, int holderIndex, SplittableRandom random, BooleanSupplier isRunning) {
@@ -61,6 +63,11 @@ final class SnapshotHolder extends RandomReader {
     }
   }
 
+  /** Waits for a pin request in flight. */
+  synchronized boolean hasReceivedPin(String pinId) {
+    return receivedPinIds.contains(pinId);
+  }
+
   private void holdTag(String name, long snapshotId, long durationMillis) {
     String path = "/v1/tags/" + name;
     String json = "{\"snapshot_id\":%d}".formatted(snapshotId);
@@ -79,8 +86,7 @@ final class SnapshotHolder extends RandomReader {
     String ttlField = "\"ttl_seconds\":" + PIN_TTL_SECONDS;
     String snapshotField = isExact ? ",\"snapshot_id\":" + knownSnapshotId : "";
     Set<Integer> allowedStatuses = isExact ? Set.of(201, 410) : Set.of(201);
-    Response response =
-        sendRequest("POST", "/v1/pins", "{" + ttlField + snapshotField + "}", allowedStatuses);
+    Response response = createPin("{" + ttlField + snapshotField + "}", allowedStatuses);
     if (response.status() == 201) {
       long snapshotId = response.getSnapshotId();
       String path = "/v1/pins/" + response.getField("pin_id").asString();
@@ -93,6 +99,14 @@ final class SnapshotHolder extends RandomReader {
           () -> sendRequest("PUT", path, "{" + ttlField + "}", Set.of(200)));
       releaseHold(path, snapshotId);
     }
+  }
+
+  private synchronized Response createPin(String json, Set<Integer> allowedStatuses) {
+    Response response = sendRequest("POST", "/v1/pins", json, allowedStatuses);
+    if (response.status() == 201) {
+      receivedPinIds.add(response.getField("pin_id").asString());
+    }
+    return response;
   }
 
   private void readSnapshot(Read.Exactly selector, long durationMillis, Runnable renewal) {

@@ -76,6 +76,7 @@ public final class Workload implements AutoCloseable {
   private final RecordingClient client;
   private final AtomicInteger activeTaskCount = new AtomicInteger();
   private final Queue<String> failures = new ConcurrentLinkedQueue<>();
+  private final List<SnapshotHolder> holders = new ArrayList<>();
   private volatile boolean isRunning = true;
 
   private Workload(Deployment deployment, Options options, Duration progressInterval) {
@@ -103,6 +104,14 @@ public final class Workload implements AutoCloseable {
 
   public RecordingClient getClient() {
     return client;
+  }
+
+  /**
+   * Returns whether a client knows an existing pin. A request that timed out may have created one
+   * that nobody releases.
+   */
+  public boolean hasReceivedPin(String pinId) {
+    return holders.stream().anyMatch(holder -> holder.hasReceivedPin(pinId));
   }
 
   /** Waits until the writers have advanced the lake by {@code snapshotCount} snapshots. */
@@ -160,6 +169,7 @@ public final class Workload implements AutoCloseable {
     }
     for (int index = 0; index < HOLDER_COUNT; index++) {
       SnapshotHolder holder = new SnapshotHolder(context, index, random.split(), () -> isRunning);
+      holders.add(holder);
       startTask(holder::holdSnapshots);
     }
     SplittableRandom sessionRandom = random.split();

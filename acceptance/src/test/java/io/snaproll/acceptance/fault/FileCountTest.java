@@ -40,6 +40,8 @@ class FileCountTest {
 
   private static final Pattern PACK_KEY = Pattern.compile("data/(_index|[^/]+/packed)/.*");
 
+  private static final Pattern PIN_ID = Pattern.compile("\"name\":\"([-0-9a-f]{36})\"");
+
   /** Ten index files for each of the 12 key buckets. */
   private static final int MAX_OLD_INDEX_FILE_COUNT = 120;
 
@@ -58,11 +60,12 @@ class FileCountTest {
                 .startCluster();
         Workload workload =
             Workload.startWorkload(cluster, new Workload.Options(8, 1_000, 50, 500))) {
-      assertClean(workload.runScenario(() -> checkFileAges(cluster.getLakeDirectory(), workload)));
+      assertClean(workload.runScenario(() -> checkFileAges(cluster, workload)));
     }
   }
 
-  private static void checkFileAges(Path lakeDirectory, Workload workload) {
+  private static void checkFileAges(Cluster cluster, Workload workload) {
+    Path lakeDirectory = cluster.getLakeDirectory();
     long endMillis = Waiting.getMonotonicMillis() + LOAD_DURATION.toMillis();
     // The workload's permanent pin and tag keep their checkpoints and the earliest small files.
     workload.waitUntilCommitted(300);
@@ -78,6 +81,7 @@ class FileCountTest {
     while (Waiting.getMonotonicMillis() < endMillis) {
       workload.waitUntilCommitted(20);
     }
+    deleteOrphanedPins(cluster, workload);
     earlyPeakCounts.forEach(
         (name, peakCount) ->
             Waiting.waitUntil(
@@ -96,13 +100,30 @@ class FileCountTest {
     assertThat(check.listOldFiles("data", 45).stream().filter(check::isPack).count())
         .isBetween(1L, 50 + snapshotCount / 10);
     check.assertPacksAreMerged();
-    assertThat(
-            check.listOldFiles("checkpoints", 30).stream()
-                .filter(check::isHeld)
-                .map(Path::getFileName)
-                .distinct())
+    Waiting.waitUntil(
+        "at most 2 early snapshots have checkpoints",
+        () -> check.listHeldCheckpointNames().size() <= 2,
+        CLEANUP_TIMEOUT);
+    assertThat(check.listHeldCheckpointNames())
         .as("checkpointed snapshots of the permanent pin and tag")
         .hasSizeBetween(1, 2);
+  }
+
+  /** A pin whose reply timed out would hold its files for its lifetime of 600 s. */
+  private static void deleteOrphanedPins(Cluster cluster, Workload workload) {
+    List<String> pinIds =
+        Directories.listFiles(cluster.getLakeDirectory().resolve("manifests")).stream()
+            .flatMap(manifest -> PIN_ID.matcher(AgeCheck.readIfExists(manifest)).results())
+            .map(match -> match.group(1))
+            .distinct()
+            .toList();
+    assertThat(pinIds).as("pins in the manifests").anyMatch(workload::hasReceivedPin);
+    for (String pinId : pinIds) {
+      if (!workload.hasReceivedPin(pinId)) {
+        assertThat(cluster.getClient(0).sendWithRetries("DELETE", "/v1/pins/" + pinId, "").status())
+            .isIn(204, 404);
+      }
+    }
   }
 
   private static int countFiles(Path lakeDirectory, String directoryName) {
@@ -142,6 +163,14 @@ class FileCountTest {
       long cutoffMillis = System.currentTimeMillis() - ageSeconds * 1000L;
       return Directories.listFiles(lakeDirectory.resolve(directoryName)).stream()
           .filter(file -> file.toFile().lastModified() < cutoffMillis && file.toFile().exists())
+          .toList();
+    }
+
+    List<Path> listHeldCheckpointNames() {
+      return listOldFiles("checkpoints", 30).stream()
+          .filter(this::isHeld)
+          .map(Path::getFileName)
+          .distinct()
           .toList();
     }
 
