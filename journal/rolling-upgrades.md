@@ -27,7 +27,7 @@ Its first assertion, that no tile is refused, measured the machine. Two runs at 
 Each was a 503 for a snapshot that was late. All but three came within 25 s of the first start, when the JVMs are cold. The delay is the sum over the stages (log, transport, merge, apply) of the time for which their most delayed thread was runnable without a processor.
 The common commit interval was a suspect, but it delays an entry by at most a quarter of its interval. So was the challenge after a gap in the sentinels, which no run has excluded as an addition to a stall of over 4 s; run 2 had no such gap in commits.
 
-A refusal must now be of that kind, with a delay of at least 1 s per second. Waiting for a failover adds no delay. A threshold of 0.8 s for a whole read would have accepted almost any refusal on a busy machine.
-A busy machine can still hide a short stall that a restart causes, so `RollingRestartScenarioTest` allows no refusal in simulated time.
+**What failed.** The test then accepted a refusal of that kind with a delay of at least 1 s per second (6a2ffb21). A review showed that this was weaker: a sum over seven stages and four nodes proves no starvation, a fifth of all windows passed on a busy machine, and the number of refusals had no real bound.
+So the test allows no refusal again, and runs while no other class does. `RollingRestartScenarioTest` allows none in simulated time.
 
 That level changes only the number. So the test shows that a node writes at the lake's level and that the fence holds. It cannot show that a later release keeps the earlier formats: each release needs this test against the real previous one.

@@ -23,7 +23,7 @@ public final class Node implements Endpoint, AutoCloseable {
   private final List<Object> arguments;
   private final ApiClient client;
   private Path script = Launcher.SCRIPT;
-  private volatile @Nullable Process process;
+  private @Nullable Process process;
 
   Node(
       String id,

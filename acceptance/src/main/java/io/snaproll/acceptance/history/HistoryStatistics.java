@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import org.HdrHistogram.Histogram;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What each fault cost the clients. A query or a gap belongs to the latest fault if the two overlap
@@ -20,10 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HistoryStatistics {
   private static final String ROW_FORMAT = "%-44s %9s %9s %7s %14s %18s %9s%n";
-  private static final int MAX_LISTED_REFUSAL_COUNT = 10_000;
-
-  /** A refused session read, and when its client got the response. */
-  public record RefusedQuery(long timeMillis, ReadRefused refusal) {}
 
   private static final class Period {
     final FaultStarted fault;
@@ -58,7 +53,6 @@ public final class HistoryStatistics {
 
   private final List<Period> periods =
       new ArrayList<>(List.of(new Period(new FaultStarted("no fault", Set.of()))));
-  private final List<RefusedQuery> refusedQueries = new ArrayList<>();
   private final Progress commits = new Progress();
   private final Progress visibility = new Progress();
   private long eventCount;
@@ -80,7 +74,7 @@ public final class HistoryStatistics {
         period.commitGapMillis = Math.max(period.commitGapMillis, gapMillis);
       }
       case ReadAnswered answer -> addAnswer(timeMillis, answer);
-      case ReadRefused refusal -> addQuery(timeMillis, refusal.read(), refusal);
+      case ReadRefused refusal -> addQuery(timeMillis, refusal.read(), true);
       case FaultStarted fault -> periods.add(new Period(fault));
       case FaultEnded(long recoveryMillis) -> {
         periods.getLast().endMillis = timeMillis;
@@ -103,11 +97,6 @@ public final class HistoryStatistics {
     return periods.stream().mapToLong(period -> period.refusedCount).sum();
   }
 
-  /** Returns the first 10,000 of the reads that {@link #countRefusedQueries} counts. */
-  public List<RefusedQuery> listRefusedQueries() {
-    return List.copyOf(refusedQueries);
-  }
-
   private void addAnswer(long timeMillis, ReadAnswered answer) {
     tileCount += answer.read().tiles().size();
     if (answer.read().selector() instanceof Read.Exactly exactly) {
@@ -119,23 +108,18 @@ public final class HistoryStatistics {
       return;
     }
     sessionAnswerCount++;
-    addQuery(timeMillis, answer.read(), null);
+    addQuery(timeMillis, answer.read(), false);
     long gapMillis = visibility.measureGap(timeMillis, answer.snapshotId());
     Period period = findPeriod(timeMillis - gapMillis);
     period.visibilityGapMillis = Math.max(period.visibilityGapMillis, gapMillis);
   }
 
-  private void addQuery(long timeMillis, Read read, @Nullable ReadRefused refusal) {
+  private void addQuery(long timeMillis, Read read, boolean isRefused) {
     Period period = findPeriod(read.sentMillis());
     if (read.selector() instanceof Read.AtLeast
         && !period.fault.nodeIds().contains(read.nodeId())) {
       period.latencyMillis.recordValue(timeMillis - read.sentMillis());
-      if (refusal != null) {
-        period.refusedCount++;
-        if (refusedQueries.size() < MAX_LISTED_REFUSAL_COUNT) {
-          refusedQueries.add(new RefusedQuery(timeMillis, refusal));
-        }
-      }
+      period.refusedCount += isRefused ? 1 : 0;
     }
   }
 

@@ -10,37 +10,24 @@ import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Launcher;
 import io.snaproll.acceptance.harness.Node;
 import io.snaproll.acceptance.harness.Waiting;
-import io.snaproll.acceptance.history.HistoryStatistics;
-import io.snaproll.acceptance.history.HistoryStatistics.RefusedQuery;
 import io.snaproll.acceptance.history.Operation;
 import io.snaproll.acceptance.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Replaces this build with a {@link NextRelease}, one node at a time, under the history checker. A
- * node may refuse a tile only for a snapshot that is late, and only if the operating system
- * withheld the processor throughout the read and the second before it. {@code
- * RollingRestartScenarioTest} allows no refusal at all, in simulated time.
+ * Replaces this build with a {@link NextRelease}, one node at a time, under the history checker. No
+ * other class runs beside it, because nodes that lack processors refuse tiles without any restart.
  */
-@Order(2)
+@Isolated
 class RollingUpgradeTest {
   private static final int SNAPSHOTS_PER_STEP = 30;
-
-  /** A node that is already late refuses at once, so the delay may precede the read. */
-  private static final long LOOKBACK_MILLIS = 1_000;
-
-  private static final Pattern LATE_SNAPSHOT =
-      Pattern.compile(
-          "no replica reached the requested snapshot|its shards are at snapshot"
-              + "|and lacks min_snapshot|is ahead of this node|ms stale; retry");
 
   @AutoClose
   private final Cluster cluster =
@@ -51,8 +38,6 @@ class RollingUpgradeTest {
           .addNode("serve")
           .addNode("ingest")
           .startCluster();
-
-  @AutoClose private final RunQueueMonitor runQueues = new RunQueueMonitor(cluster.getNodes());
 
   @AutoClose
   private final Workload workload =
@@ -65,21 +50,7 @@ class RollingUpgradeTest {
     Workload.Result result = workload.runScenario(() -> upgradeCluster(next));
 
     assertClean(result);
-    HistoryStatistics statistics = result.report().statistics();
-    assertThat(statistics.listRefusedQueries())
-        .as("%s", result)
-        .hasSize(Math.toIntExact(statistics.countRefusedQueries()))
-        .allSatisfy(this::assertCausedByStarvation);
-  }
-
-  private void assertCausedByStarvation(RefusedQuery query) {
-    Operation.ReadRefused refusal = query.refusal();
-    long startMillis = refusal.read().sentMillis() - LOOKBACK_MILLIS;
-    assertThat(refusal.status()).isEqualTo(503);
-    assertThat(refusal.detail()).containsPattern(LATE_SNAPSHOT);
-    assertThat(runQueues.measureDelayMillis(startMillis, query.timeMillis()))
-        .as("run queue delay in ms")
-        .isGreaterThanOrEqualTo(query.timeMillis() - startMillis);
+    assertThat(result.report().statistics().countRefusedQueries()).as("%s", result).isZero();
   }
 
   private void upgradeCluster(NextRelease next) {
