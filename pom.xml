@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.snaproll</groupId>
   <artifactId>snaproll-parent</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A streaming lakehouse whose rollups equal a full recompute at a named snapshot.</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.snaproll</groupId>
     <artifactId>snaproll-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>snaproll-acceptance</artifactId>
   <description>The history checker, and black-box tests that run real node processes through bin/snaproll.</description>

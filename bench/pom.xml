@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.snaproll</groupId>
     <artifactId>snaproll-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>snaproll-bench</artifactId>
   <description>The standard workload, its benchmark and the demo: black-box clients of the HTTP API.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.snaproll</groupId>
     <artifactId>snaproll-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>snaproll-client</artifactId>
   <description>The Java client: sessions, failover, idempotent writes and pins that renew themselves.</description>

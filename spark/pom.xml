@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.snaproll</groupId>
     <artifactId>snaproll-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>snaproll-spark</artifactId>
   <description>The verify command with its recompute on Apache Spark, as a jar for spark-submit.</description>

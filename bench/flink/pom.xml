@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.snaproll</groupId>
   <artifactId>snaproll-flink</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.4.0</version>
   <description>The process of the Flink reference. Not a module: its libraries are fetched only by bench --server flink.</description>
 
   <properties>

@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.snaproll</groupId>
   <artifactId>snaproll-pinot</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.4.0</version>
   <description>The processes of the Pinot reference. Not a module: its 300 MB of libraries are fetched only by bench --server pinot.</description>
 
   <properties>
