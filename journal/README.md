@@ -6,6 +6,7 @@ These files record the key design decisions: the problem, the options with their
 
 - [Speed results](speed-results.md)
 - [Where the normalized workload's time goes](normalized-time.md)
+- [What limits the normalized tiles](tile-profile.md)
 - [The normalized workload and the Flink reference](normalized-workload.md)
 - [The baseline](baseline.md)
 - [The reference servers](references.md)
@@ -63,6 +64,7 @@ These files record the key design decisions: the problem, the options with their
 - [What the log stores of a view](stored-plan.md)
 - [How a query becomes a plan](view-planner.md)
 - [How an arrangement is stored](arrangement-storage.md)
+- [Restatements beyond a budget](restatements.md)
 - [The cost of the operators](operator-speed.md)
 - [Measures that are not sums](measure-rules.md)
 - [Expressions, time zones and event parsing](expressions.md)
@@ -75,6 +77,7 @@ These files record the key design decisions: the problem, the options with their
 - [Replacing a view](view-replacement.md)
 - [Altering and dropping tables](altering-tables.md)
 - [Every release decides an entry alike](feature-level.md)
+- [A rebuild without an outage](online-rebuild.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Tags of expired snapshots and dropped views](past-tags.md)
 - [Erasing values](erasure.md)

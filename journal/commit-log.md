@@ -73,8 +73,8 @@ A snapshot id in a name has 16 decimal digits, so key order is snapshot order. `
 | `index/<bucket>/uploads/<id>` | The same object, written before the upload so that expiry spares its files | `index-checkpoint 2` |
 | `index/<bucket>/files/<id>-<checksum>-<name>` | A [run of the key index](key-index.md#structure), shared by later checkpoints | `key-index 3`, in its footer |
 | `checkpoints/<shard>/<id>` | The segments whose sum is a rollup shard, at a range of snapshots up to `<id>` | `shard-checkpoint 3` |
-| `rollups/<shard>/<created>-<id>-<random>` | A [segment](../docs/architecture.md#lake-format) for checkpoint `<id>`, written when `<created>` was the newest snapshot | `rollup-segment 1`, in its footer |
-| `iceberg/<table>/metadata/` | [Iceberg metadata](../docs/architecture.md#iceberg) over the packed files, which no node reads | Iceberg table format 2 |
+| `rollups/<shard>/<created>-<id>-<random>` | A [segment](../docs/lake-format.md) for checkpoint `<id>`, written when `<created>` was the newest snapshot | `rollup-segment 1`, in its footer |
+| `iceberg/<table>/metadata/` | [Iceberg metadata](../docs/lake-format.md#iceberg) over the packed files, which no node reads | Iceberg table format 2 |
 | `backups/<id>` | Only in a [backup](../docs/finance.md#back-up-and-restore), which has no `config` and no log: the config, the state at `<id>` and the keys of the derived objects | `backup 2` |
 | `processes/` | Challenges and sentinels, by which running nodes [recognize their store](store-identity.md). Nodes delete them after one to two days. | empty |
 | `tmp/` | Writes in progress, and the start-up probe of conditional writes | none |
@@ -114,7 +114,7 @@ then apply to the times in earlier entries and pack indexes, as `CommitTimes` sp
 
 | command `type` | effect |
 | --- | --- |
-| `commit_events` | Adds small files to the snapshot. A request that repeats an idempotency key is rejected, and its rows do not count. The command is refused unless each of its `cursor_updates` finds its [cursor](../docs/architecture.md#lake-format) at `expected_position`; it then sets `position`. It is also refused if its `schema_version` is older than a view whose backfill has taken its last step. |
+| `commit_events` | Adds small files to the snapshot. A request that repeats an idempotency key is rejected, and its rows do not count. The command is refused unless each of its `cursor_updates` finds its [cursor](../docs/lake-format.md) at `expected_position`; it then sets `position`. It is also refused if its `schema_version` is older than a view whose backfill has taken its last step. |
 | `set_rules` | Sets the feature level and the limits for the commands after it. Until then, those of release 1 apply. |
 | `add_pack` | Replaces the small files of the snapshots that follow the last pack. |
 | `merge_packs` | Replaces consecutive packs of one level with a pack of the next level. |

@@ -151,7 +151,7 @@ A shorter interval ([a test setting](../docs/testing.md)) lowers the thresholds 
 | Merge | A level has 12 packs. | Replaces them with one pack. After a failure it waits 30 times as long as the attempt took. |
 | Orphan boundary | There are new or replaced files, or 50 new entries. | Raises it to the entry that raised it last, once that is 2 minutes old, or as old as a shorter grace period. |
 | Data cleanup | The state's files changed; at most 4 times in a grace period. | See below. |
-| [Iceberg](../docs/architecture.md#iceberg) | The packed tags changed, or the packs did and a quarter of the grace period has passed. | Writes a new version of each table's metadata, and keeps 8. |
+| [Iceberg](../docs/lake-format.md#iceberg) | The packed tags changed, or the packs did and a quarter of the grace period has passed. | Writes a new version of each table's metadata, and keeps 8. |
 | Derived objects | Always. | Deletes the checkpoints, rollup segments and change log segments that no restore, pin or tag needs. |
 
 Every 10 minutes that node also deletes the files in `tmp/` that are over an hour old.

@@ -138,7 +138,7 @@ ran a slightly later build, and had started only one to three minutes earlier. A
 | The highest single step that passed | 100,000 | 480,000 | 60% |
 | Lag of the worst generator in the three steps, ms | 15 to 26 | 34 to 41 | |
 
-Each serving node applies every change, which takes 0.1 to 0.25 cores. A [relay](../docs/architecture.md#readers-and-relays) with 8 readers also sends 13 MB/s, for about 0.1 cores.
+Each serving node applies every change, which takes 0.1 to 0.25 cores. A [relay](../docs/design/rollup.md#readers-and-relays) with 8 readers also sends 13 MB/s, for about 0.1 cores.
 
 ### 200 serving nodes in three regions
 
@@ -153,7 +153,7 @@ Each serving node applies every change, which takes 0.1 to 0.25 cores. A [relay]
 
 With 60,000 tiles/s spread over the regions, page p99 was 17 to 22 ms.
 
-| `staleness_ms`, p50 and p99 | without `min_snapshot` | with an old one, at the [stable snapshot](../docs/architecture.md#reads-at-one-snapshot) |
+| `staleness_ms`, p50 and p99 | without `min_snapshot` | with an old one, at the [stable snapshot](../docs/design/query.md#reads-at-one-snapshot) |
 | --- | --- | --- |
 | Beside the core | 96 and 225 | 196 and 274 |
 | 80 ms away, the worse region | 189 and 295 | 280 and 392 |

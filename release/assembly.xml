@@ -24,7 +24,7 @@
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>deploy/*</include>
-        <include>docs/*</include>
+        <include>docs/**</include>
         <include>examples/*</include>
         <include>journal/*</include>
       </includes>
