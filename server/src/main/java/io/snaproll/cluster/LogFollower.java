@@ -45,7 +45,7 @@ public final class LogFollower {
   private static final long READER_POLL_SPACING_MILLIS = 250;
 
   /** Lets a relay replace a silent leader's evidence before all of its subscribers poll too. */
-  private static final long RELAY_ALLOWANCE_MILLIS = 200;
+  private static final long MAX_RELAY_DELAY_MILLIS = 200;
 
   /** On a throttled store the appends observe the log's end, and polls leave them the requests. */
   private static final int BATCH_INTERVALS_PER_POLL = 4;
@@ -302,8 +302,8 @@ public final class LogFollower {
     long intervalMillis = POLL_INTERVAL_MILLIS / 2;
     if (source != null && !source.equals(self)) {
       relay.requestLogEnd(source);
-      long allowanceMillis = links.findRelay() == null ? 0 : RELAY_ALLOWANCE_MILLIS;
-      if (nowMillis - lastRelayedMillis < LogEndRelay.REPLY_TIMEOUT_MILLIS + allowanceMillis) {
+      long relayDelayMillis = links.findRelay() == null ? 0 : MAX_RELAY_DELAY_MILLIS;
+      if (nowMillis - lastRelayedMillis < LogEndRelay.REPLY_TIMEOUT_MILLIS + relayDelayMillis) {
         intervalMillis = getRelayedPollIntervalMillis();
       }
     }
@@ -449,14 +449,14 @@ public final class LogFollower {
 
   /**
    * Restarts the log clock from the new entry's log time. Only its writer also counts the duration
-   * of the write, up to the allowance that the expiry of snapshots makes for it.
+   * of the write, up to the delay that the expiry of snapshots adds for it.
    */
   private void onAdvanced() {
     lastEntryMillis = environment.monotonicMillis();
     long entryOffsetMillis = state.getLatest().logTimeMillis() - lastEntryMillis;
-    long allowanceMillis = self.equals(state.getLeader()) ? state.getWriteAllowanceMillis() : 0;
+    long appendDelayMillis = self.equals(state.getLeader()) ? state.getMaxAppendDelayMillis() : 0;
     logClockOffsetMillis =
-        Math.clamp(logClockOffsetMillis, entryOffsetMillis, entryOffsetMillis + allowanceMillis);
+        Math.clamp(logClockOffsetMillis, entryOffsetMillis, entryOffsetMillis + appendDelayMillis);
     listeners.forEach(Runnable::run);
   }
 }

@@ -45,7 +45,7 @@ public final class Peers {
   private static final int MAX_TICKS_PER_HEARTBEAT = 5;
 
   /** What the round trip between two regions may add to a timeout. */
-  private static final long REGION_ALLOWANCE_MILLIS = 300;
+  private static final long MAX_REGION_DELAY_MILLIS = 300;
 
   private static final long MAX_RELAY_LAG_MILLIS = 1_000;
   static final long LAKE_TIMEOUT_MILLIS = 2_000;
@@ -417,7 +417,7 @@ public final class Peers {
     // Each direction of the round trip may wait for a whole interval.
     long extraMillis =
         2 * HEARTBEAT_INTERVAL_MILLIS * (getTicksPerHeartbeat(sender) - 1)
-            + (sender.region().equals(self.region()) ? 0 : REGION_ALLOWANCE_MILLIS);
+            + (sender.region().equals(self.region()) ? 0 : MAX_REGION_DELAY_MILLIS);
     // A peer keeps writing to an earlier process at this address, which only introduces the peer.
     peersByIncarnation.merge(
         sender.incarnation(),

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * FeatureLevel}. One thread applies entries and any thread reads.
  */
 public final class LakeState {
-  private static final long MAX_WRITE_ALLOWANCE_MILLIS = 1_000;
+  private static final long MAX_APPEND_DELAY_MILLIS = 1_000;
 
   private final LakeConfig config;
   private final RetainedSnapshots snapshots;
@@ -290,8 +290,8 @@ public final class LakeState {
   }
 
   /** Returns how far the log time may advance between an entry's stamp and its commit. */
-  public long getWriteAllowanceMillis() {
-    return Math.min(config.snapshotRetentionMillis() / 4, MAX_WRITE_ALLOWANCE_MILLIS);
+  public long getMaxAppendDelayMillis() {
+    return Math.min(config.snapshotRetentionMillis() / 4, MAX_APPEND_DELAY_MILLIS);
   }
 
   /**
@@ -402,7 +402,7 @@ public final class LakeState {
     RetainedSnapshots.Times successor = snapshots.findTimes(snapshotId + 1);
     return successor == null
         ? Long.MAX_VALUE
-        : successor.logTimeMillis() + getWriteAllowanceMillis() + config.snapshotRetentionMillis();
+        : successor.logTimeMillis() + getMaxAppendDelayMillis() + config.snapshotRetentionMillis();
   }
 
   private Outcome execute(Command command, LogEntry entry, List<CommittedFile> files) {
@@ -596,6 +596,6 @@ public final class LakeState {
   }
 
   private long getGraceEndLogTime(LogEntry entry) {
-    return entry.logTimeMillis() + getWriteAllowanceMillis() + config.replacedFileGraceMillis();
+    return entry.logTimeMillis() + getMaxAppendDelayMillis() + config.replacedFileGraceMillis();
   }
 }

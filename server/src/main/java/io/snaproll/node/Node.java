@@ -28,7 +28,7 @@ import io.snaproll.query.coordinate.ViewExplainer;
 import io.snaproll.rollup.replica.CheckpointExpiry;
 import io.snaproll.rollup.replica.DiskReserve;
 import io.snaproll.rollup.replica.ErasedRollups;
-import io.snaproll.rollup.replica.RestoreGrace;
+import io.snaproll.rollup.replica.RestoreAwareExpiry;
 import io.snaproll.rollup.replica.RollupStorage;
 import java.util.List;
 import java.util.Locale;
@@ -176,7 +176,7 @@ public final class Node {
             cluster,
             schedule.maintenanceIntervalMillis(),
             List.of(
-                new RestoreGrace(
+                new RestoreAwareExpiry(
                     cluster.log(),
                     cluster.peers(),
                     new CheckpointExpiry(

@@ -132,7 +132,7 @@ class LakeStateTest {
     append(List.of());
     logTimeMillis = 10 * RETENTION_MILLIS;
     append(List.of());
-    logTimeMillis += state.getWriteAllowanceMillis() + RETENTION_MILLIS - 1;
+    logTimeMillis += state.getMaxAppendDelayMillis() + RETENTION_MILLIS - 1;
     append(List.of());
     assertThat(state.findQueryableCommitTime(1)).isPresent();
 

@@ -173,7 +173,7 @@ class StateHeapTest {
         }
       }
 
-      long retainedMillis = RETENTION_MILLIS + log.state.getWriteAllowanceMillis();
+      long retainedMillis = RETENTION_MILLIS + log.state.getMaxAppendDelayMillis();
       long oldestId = COMMIT_COUNT - retainedMillis / INTERVAL_MILLIS;
       assertThat(log.state.getOldestRetainedSnapshotId()).isEqualTo(oldestId);
       assertThat(log.state.findQueryableCommitTime(oldestId - 1)).isEmpty();

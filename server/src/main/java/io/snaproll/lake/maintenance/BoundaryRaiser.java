@@ -68,7 +68,7 @@ final class BoundaryRaiser implements Job {
     }
     long logAgeMillis = state.getLatest().logTimeMillis() - boundary.raiseLogTimeMillis();
     long ageMillis =
-        Math.max(logAgeMillis - state.getWriteAllowanceMillis(), nowMillis - seenMillis);
+        Math.max(logAgeMillis - state.getMaxAppendDelayMillis(), nowMillis - seenMillis);
     boolean delaysErasure = state.getErasures().phase() == Erasures.Phase.REPLACED_FILES;
     if (ageMillis < (delaysErasure ? getErasureAgeMillis(lake.config()) : minAgeMillis)
         || boundary.raiseSnapshotId() > limitSupplier.getAsLong()

@@ -155,7 +155,7 @@ final class ChunkSender {
     Matcher rowError = ROW_ERROR.matcher(detail);
     if ((status == 400 || status == 422) && rowError.matches()) {
       String location = request.chunk.locator().apply(Long.parseLong(rowError.group(1)));
-      throw new IOException(location + ": " + Remedies.appendRemedy(rowError.group(2)));
+      throw new IOException(location + ": " + OptionHints.appendHint(rowError.group(2)));
     }
     String failure = "POST %s%s returned %d: %s".formatted(client, path, status, detail);
     if (status == 409 || status == 429 || status >= 500) {

@@ -42,7 +42,7 @@ final class ChunkSequence implements Closeable {
           | ParquetReadException
           | UnsupportedOperationException e) {
         throw new IOException(
-            file + ": " + Remedies.appendRemedy(String.valueOf(describeError(e))), e);
+            file + ": " + OptionHints.appendHint(String.valueOf(describeError(e))), e);
       }
       if (chunk != null) {
         return chunk.shiftFileOffset(finishedFileBytes);

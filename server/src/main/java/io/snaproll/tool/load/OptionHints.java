@@ -4,8 +4,8 @@ import com.google.common.collect.ImmutableMap;
 import java.util.Map;
 
 /** The options of {@code load} that remove the causes of errors, which a node does not know. */
-final class Remedies {
-  private static final ImmutableMap<String, String> REMEDIES_BY_CAUSE =
+final class OptionHints {
+  private static final ImmutableMap<String, String> HINTS_BY_CAUSE =
       ImmutableMap.<String, String>builder()
           .put(
               "has this key and version with other values",
@@ -30,13 +30,13 @@ final class Remedies {
           .put("after closing quote", "pass --dialect spark if a backslash escapes it, or raw")
           .buildOrThrow();
 
-  private Remedies() {}
+  private OptionHints() {}
 
-  static String appendRemedy(String reason) {
+  static String appendHint(String reason) {
     if (reason.matches("(?is).*value '(null|nan|nat|none|na|#?n/a|<na>|-)': .*")) {
       return reason + " (pass --null if it marks NULL)";
     }
-    for (Map.Entry<String, String> entry : REMEDIES_BY_CAUSE.entrySet()) {
+    for (Map.Entry<String, String> entry : HINTS_BY_CAUSE.entrySet()) {
       if (reason.contains(entry.getKey())) {
         return reason + " (" + entry.getValue() + ")";
       }

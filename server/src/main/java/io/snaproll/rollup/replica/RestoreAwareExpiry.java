@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
  * retention would otherwise lose its files, and begin again each time. A slower replay is better
  * replaced by a newer checkpoint. Calls do not overlap.
  */
-public final class RestoreGrace implements GarbageSource {
+public final class RestoreAwareExpiry implements GarbageSource {
   /** Bounds the garbage while a restore never ends: 30 minutes at the default interval. */
   private static final int MAX_POSTPONED_COUNT = 180;
 
@@ -23,9 +23,9 @@ public final class RestoreGrace implements GarbageSource {
   private final Peers peers;
   private final GarbageSource source;
   private int postponedCount;
-  private int replayAllowanceCount;
+  private int replayIntervalCount;
 
-  public RestoreGrace(LogFollower log, Peers peers, GarbageSource source) {
+  public RestoreAwareExpiry(LogFollower log, Peers peers, GarbageSource source) {
     this.log = log;
     this.peers = peers;
     this.source = source;
@@ -36,13 +36,13 @@ public final class RestoreGrace implements GarbageSource {
     boolean isLoading =
         log.getState().getMembership().listMembers(Member.Role.SERVE).stream()
             .anyMatch(peers::isLoadingShards);
-    boolean isNeeded = isLoading || replayAllowanceCount > 0;
+    boolean isNeeded = isLoading || replayIntervalCount > 0;
     postponedCount = isNeeded ? postponedCount + 1 : 0;
     boolean postpones =
         isNeeded
             && postponedCount <= MAX_POSTPONED_COUNT
             && log.getState().getErasures().phase() == Erasures.Phase.COMPLETE;
-    replayAllowanceCount = postpones ? replayAllowanceCount + (isLoading ? 1 : -1) : 0;
+    replayIntervalCount = postpones ? replayIntervalCount + (isLoading ? 1 : -1) : 0;
     return postpones ? List.of() : source.listGarbage();
   }
 
