@@ -82,8 +82,13 @@ record LoadBalancer(URI url, Path statsSocket, ProcessHandle process) {
 
   /** The tiles that each node has answered so far, by node id. */
   Map<String, Long> readAnswerCounts() {
+    return readAnswerCounts("tiles");
+  }
+
+  /** The responses with a status of 2xx that {@code backendName} has had so far, by node id. */
+  Map<String, Long> readAnswerCounts(String backendName) {
     try (SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(statsSocket))) {
-      channel.write(UTF_8.encode("show stat tiles 4 -1\n"));
+      channel.write(UTF_8.encode("show stat " + backendName + " 4 -1\n"));
       List<List<String>> rows =
           Channels.newReader(channel, UTF_8)
               .readAllAsString()

@@ -1,6 +1,7 @@
 package io.snaproll.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -17,6 +18,9 @@ import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,10 +31,16 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 /** Runs {@code deploy/haproxy.cfg} in front of three servers that refuse each request once. */
 class LoadBalancerTest {
+  private static final int FLOOD_CONNECTION_COUNT = 120;
+  private static final Duration SLOW_RESPONSE_DURATION = Duration.ofMillis(100);
+
   private final Map<String, List<Integer>> portsByTarget = new ConcurrentHashMap<>();
   private final List<HttpsServer> servers = new ArrayList<>();
   private final AtomicInteger failedCheckCount = new AtomicInteger();
@@ -38,6 +48,12 @@ class LoadBalancerTest {
   private final CompletableFuture<?> testEnd = new CompletableFuture<>();
   private volatile int readinessStatus = 200;
   private volatile String livenessBody = "{\"status\":\"live\"}";
+
+  @SuppressWarnings("NullAway.Init") // Set by startBalancer.
+  private ClusterEndpoints endpoints;
+
+  @SuppressWarnings("NullAway.Init") // Set by startBalancer.
+  private LoadBalancer balancer;
 
   @Test
   void repeatsReadsButNoWritesWithAndWithoutReadyNodes() throws Exception {
@@ -122,6 +138,62 @@ class LoadBalancerTest {
     }
   }
 
+  @Test
+  void queuesOnlyTheConnectionsOfASellerThatFloods() throws Exception {
+    assumeTrue(ProcessGroup.isOnPath("haproxy"), "haproxy is not on the PATH");
+    try (ProcessGroup processes = new ProcessGroup(new RunMonitor());
+        ApiClient _ = startBalancer(processes)) {
+      SellerTokens tokens = requireNonNull(endpoints.sellerTokens());
+      RunMonitor monitor = processes.monitor;
+      IntFunction<String> popularSellerTokens =
+          index -> tokens.getToken(index % 3 == 0 ? 1 : index);
+      for (IntFunction<String> tokensByIndex :
+          List.of(popularSellerTokens, _ -> tokens.getAnalystToken(1))) {
+        long endCount = countAnswers("tiles") + 15 * FLOOD_CONNECTION_COUNT;
+        floodUntil(monitor, tokensByIndex, () -> countAnswers("tiles") > endCount);
+        assertThat(countAnswers("flooding_reads")).isZero();
+      }
+
+      floodUntil(monitor, _ -> tokens.getToken(1), () -> countAnswers("flooding_reads") > 20);
+    } finally {
+      servers.forEach(server -> server.stop(0));
+    }
+  }
+
+  private long countAnswers(String backendName) {
+    return balancer.readAnswerCounts(backendName).values().stream().mapToLong(Long::valueOf).sum();
+  }
+
+  private void floodUntil(
+      RunMonitor monitor, IntFunction<String> tokensByIndex, BooleanSupplier condition)
+      throws InterruptedException {
+    URI url = balancer.url().resolve("/v1/rollups/v?min_snapshot=1&slow");
+    AtomicInteger requestCount = new AtomicInteger();
+    try (HttpClient client =
+            HttpClient.newBuilder().sslContext(endpoints.credentials().jdkContext()).build();
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int index = 0; index < FLOOD_CONNECTION_COUNT; index++) {
+        var _ =
+            executor.submit(
+                () -> {
+                  while (!executor.isShutdown()) {
+                    String token = tokensByIndex.apply(requestCount.incrementAndGet());
+                    var request =
+                        HttpRequest.newBuilder(url).header("Authorization", "Bearer " + token);
+                    client.send(request.build(), HttpResponse.BodyHandlers.discarding());
+                  }
+                  return null;
+                });
+      }
+      try {
+        monitor.requireWithin(Duration.ofMinutes(2), "the flood is answered", condition);
+      } finally {
+        executor.shutdownNow();
+        client.shutdownNow();
+      }
+    }
+  }
+
   private int repeatUntilTestEnd(ApiClient client, String target) throws InterruptedException {
     int status = 0;
     while (!testEnd.isDone()) {
@@ -179,7 +251,7 @@ class LoadBalancerTest {
       servers.add(server);
       urls.add(URI.create("https://127.0.0.1:" + server.getAddress().getPort()));
     }
-    ClusterEndpoints endpoints = secrets.createEndpoints(urls);
+    endpoints = secrets.createEndpoints(urls);
     // The JDK's first handshake can outlast a health check.
     try (ApiClient directClient = new ApiClient(urls, endpoints.credentials())) {
       processes.monitor.requireWithin(
@@ -189,7 +261,7 @@ class LoadBalancerTest {
     options.firstPort = ReferenceServerTest.findFreePort();
     var cluster = new BenchCluster(endpoints, null, List.of(), secrets, null);
     // No machine has this many cores, so the test's process is not pinned.
-    LoadBalancer balancer =
+    balancer =
         LoadBalancer.start(cluster, options, 9999, processes, new PrintWriter(new StringWriter()));
     return new ApiClient(List.of(balancer.url()), endpoints.credentials());
   }
@@ -231,6 +303,10 @@ class LoadBalancerTest {
       return readinessStatus;
     }
     if (target.startsWith("/health/")) {
+      return 200;
+    }
+    if (target.endsWith("slow")) {
+      LockSupport.parkNanos(SLOW_RESPONSE_DURATION.toNanos());
       return 200;
     }
     if (target.contains("hangs=")) {
