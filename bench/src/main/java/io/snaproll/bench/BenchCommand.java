@@ -441,6 +441,10 @@ final class BenchCommand implements Callable<Integer> {
             && bulkOperations.isEmpty(),
         option
             + " needs --query-rate and an --event-rate above 0, and excludes --drills and --bulk");
+    requireOption(
+        marketplaceOptions.isNormalized()
+            || tailOptions.drills.stream().noneMatch(TailDrill::needsDrillView),
+        option + " needs --workload=normalized");
     requireOption(hasMinio && nodeUrls.isEmpty(), option + " excludes --lake and --url");
     requireOption(protocol != TileProtocol.HTTP2, option + " excludes --protocol=http2");
     for (String programName : List.of("haproxy", "minio")) {

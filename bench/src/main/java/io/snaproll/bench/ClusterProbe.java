@@ -10,6 +10,11 @@ final class ClusterProbe {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration DRAINED_BACKLOG = Duration.ofSeconds(1);
   private static final Duration STATUS_INTERVAL = Duration.ofMillis(500);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  interface RemoteCondition {
+    boolean isTrue() throws InterruptedException;
+  }
 
   private final Workload workload;
   private final ApiClient client;
@@ -89,6 +94,18 @@ final class ClusterProbe {
     long startNanos = System.nanoTime();
     monitor.requireWithin(RECOVERY_TIMEOUT, expectation, condition);
     return (System.nanoTime() - startNanos) / 1e9;
+  }
+
+  /** Like {@link #measureWait}, for a condition that costs the cluster a request. */
+  void pollUntil(String expectation, RemoteCondition condition) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!condition.isTrue()) {
+      if (System.nanoTime() - startNanos > RECOVERY_TIMEOUT.toNanos()) {
+        throw new RunFailedException(
+            "expected within %d s: %s".formatted(RECOVERY_TIMEOUT.toSeconds(), expectation));
+      }
+      monitor.sleep(POLL_INTERVAL);
+    }
   }
 
   double readPeakResidentGib() throws IOException {

@@ -14,6 +14,9 @@ enum TailDrill {
   SLOW_FOLLOWER,
   WIPE_LEADER,
   WIPE_FOLLOWER,
+  FIVE_FAULTS,
+  WIPE_IN_BACKFILL,
+  WIPE_IN_RESTATEMENT,
   OLD_TAG,
   ANALYSTS,
   LAKE_UNREACHABLE,
@@ -25,7 +28,11 @@ enum TailDrill {
   }
 
   boolean needsProxy() {
-    return this == CUT_OFF_LEADER || this == CUT_OFF_FOLLOWER;
+    return this == CUT_OFF_LEADER || this == CUT_OFF_FOLLOWER || this == FIVE_FAULTS;
+  }
+
+  boolean needsDrillView() {
+    return this == WIPE_IN_BACKFILL || this == WIPE_IN_RESTATEMENT;
   }
 
   @Override

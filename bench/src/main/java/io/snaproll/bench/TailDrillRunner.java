@@ -7,9 +7,12 @@ import io.snaproll.bench.TailResult.Recovery;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 
 /**
  * Injects faults of which no client is warned: tiles, events and reads at pins all go through
@@ -26,6 +29,10 @@ final class TailDrillRunner {
 
   record Settings(int queryRate, Duration faultDuration, Duration recoveryDuration) {}
 
+  private interface NodeFault {
+    DrillRunner.Action start(LocalNode node) throws IOException, InterruptedException;
+  }
+
   private final Settings settings;
   private final Workload workload;
   private final BenchCluster cluster;
@@ -37,6 +44,8 @@ final class TailDrillRunner {
   private final List<LocalNode> nodes;
   private final ClusterProbe probe;
   private final UnreadTag tag;
+  private final DrillView drillView;
+  private final List<Thread> commitThreads = new ArrayList<>();
 
   /** Directs the server's client to {@code balancer}. The live events must not have started. */
   TailDrillRunner(
@@ -57,6 +66,7 @@ final class TailDrillRunner {
     nodes = cluster.localNodes();
     probe = new ClusterProbe(workload, server);
     tag = new UnreadTag(workload, client);
+    drillView = new DrillView(client, probe);
     client.setActiveUrls(List.of(balancer.url()));
   }
 
@@ -87,6 +97,9 @@ final class TailDrillRunner {
           "%s%n  cores   HAProxy %.1f%n",
           result.formatReport(), cpuNanos / (System.nanoTime() - startNanos));
       summary.add(result.formatRow());
+      if (drill.needsDrillView()) {
+        drillView.compareAndDrop();
+      }
     }
     queryLoad.cancel();
     queryLoad.awaitIdle();
@@ -97,18 +110,42 @@ final class TailDrillRunner {
 
   private TailResult measureDrill(TailDrill drill, QueryLoad queryLoad)
       throws IOException, InterruptedException {
+    if (drill.needsDrillView()) {
+      prepareDrillView(drill);
+    }
     LocalNode node = probe.findNode(drill.targetsLeader());
-    Runnable largeCommit =
-        monitor.supervise(workload.events.prepareRequest(BulkRunner.COMMIT_EVENT_COUNT));
+    Runnable largeCommit = prepareLargeCommit();
     try (TimelineRecorder recorder = new TimelineRecorder(queryLoad, workload, balancer)) {
-      Thread commitThread = Thread.ofPlatform().name("large-commit").daemon().start(largeCommit);
-      monitor.sleep(FAULT_DELAY);
+      if (drill == TailDrill.WIPE_IN_RESTATEMENT) {
+        drillView.startRestatement();
+      }
+      startLargeCommit(largeCommit);
       Findings findings = injectFault(drill, node, queryLoad);
       // A request's time from send to visible is recorded only when it ends.
-      probe.measureWait("the large commit is visible", () -> !commitThread.isAlive());
+      probe.measureWait(
+          "the large commits are visible", () -> commitThreads.stream().noneMatch(Thread::isAlive));
       probe.awaitDrainedBacklog();
       return new TailResult(drill, recorder.finishTimeline(), findings);
     }
+  }
+
+  private void prepareDrillView(TailDrill drill) throws InterruptedException {
+    if (drill == TailDrill.WIPE_IN_BACKFILL) {
+      drillView.startBackfill(1);
+    } else {
+      drillView.startBackfill(2);
+      drillView.awaitReadiness();
+    }
+  }
+
+  private Runnable prepareLargeCommit() {
+    return monitor.supervise(workload.events.prepareRequest(BulkRunner.COMMIT_EVENT_COUNT));
+  }
+
+  /** Returns when the fault is due. */
+  private void startLargeCommit(Runnable largeCommit) throws InterruptedException {
+    commitThreads.add(Thread.ofPlatform().name("large-commit").daemon().start(largeCommit));
+    monitor.sleep(FAULT_DELAY);
   }
 
   private Findings injectFault(TailDrill drill, LocalNode node, QueryLoad queryLoad)
@@ -118,24 +155,13 @@ final class TailDrillRunner {
         monitor.sleep(settings.faultDuration());
         yield Findings.NONE;
       }
-      case KILL_LEADER, KILL_FOLLOWER -> {
-        LocalNode.killNodes(List.of(node));
-        yield repairLater(List.of(node), node::restartProcess);
-      }
-      case WIPE_LEADER, WIPE_FOLLOWER -> {
-        LocalNode.killNodes(List.of(node));
-        node.deleteDataDirectory();
-        yield repairLater(List.of(node), node::restartProcess);
-      }
-      case PAUSE_LEADER, PAUSE_FOLLOWER -> {
-        node.sendSignal("STOP");
-        yield repairLater(List.of(node), () -> node.sendSignal("CONT"));
-      }
-      case CUT_OFF_LEADER, CUT_OFF_FOLLOWER -> {
-        proxy.cutOffNode(node.index);
-        yield repairLater(List.of(node), proxy::healPartition);
-      }
-      case SLOW_LEADER, SLOW_FOLLOWER -> throttleNode(node);
+      case KILL_LEADER, KILL_FOLLOWER -> repairLater(List.of(node), killNode(node));
+      case WIPE_LEADER, WIPE_FOLLOWER -> repairLater(List.of(node), wipeNode(node));
+      case PAUSE_LEADER, PAUSE_FOLLOWER -> repairLater(List.of(node), pauseNode(node));
+      case CUT_OFF_LEADER, CUT_OFF_FOLLOWER -> repairLater(List.of(node), cutOffNode(node));
+      case SLOW_LEADER, SLOW_FOLLOWER -> repairLater(List.of(node), throttleNode(node));
+      case FIVE_FAULTS -> injectFiveFaults();
+      case WIPE_IN_BACKFILL, WIPE_IN_RESTATEMENT -> wipeNodeBesideDrillView(node);
       case LAKE_UNREACHABLE -> {
         ProcessHandle minio = requireNonNull(cluster.minio()).process();
         processes.sendSignal(minio, "STOP");
@@ -155,16 +181,76 @@ final class TailDrillRunner {
     };
   }
 
-  private Findings throttleNode(LocalNode node) throws IOException, InterruptedException {
+  /** Like the next four methods, starts a fault and returns its repair. */
+  private DrillRunner.Action killNode(LocalNode node) {
+    LocalNode.killNodes(List.of(node));
+    return node::restartProcess;
+  }
+
+  private DrillRunner.Action wipeNode(LocalNode node) {
+    DrillRunner.Action repair = killNode(node);
+    node.deleteDataDirectory();
+    return repair;
+  }
+
+  private DrillRunner.Action pauseNode(LocalNode node) throws IOException, InterruptedException {
+    node.sendSignal("STOP");
+    return () -> node.sendSignal("CONT");
+  }
+
+  private DrillRunner.Action cutOffNode(LocalNode node) {
+    proxy.cutOffNode(node.index);
+    return proxy::healPartition;
+  }
+
+  private DrillRunner.Action throttleNode(LocalNode node) throws IOException {
     String pid = Long.toString(node.getProcess().pid());
     ProcessHandle throttle =
         processes.startServer("throttle", new ProcessBuilder("sh", "-c", THROTTLE_SCRIPT, pid));
-    return repairLater(
-        List.of(node),
-        () -> {
-          processes.killServers(List.of(throttle));
-          node.sendSignal("CONT");
-        });
+    return () -> {
+      processes.killServers(List.of(throttle));
+      node.sendSignal("CONT");
+    };
+  }
+
+  /** The faults take the nodes in turn, from the leader on, and none waits for a recovery. */
+  private Findings injectFiveFaults() throws IOException, InterruptedException {
+    List<NodeFault> faults =
+        List.of(
+            this::killNode, this::pauseNode, this::cutOffNode, this::throttleNode, this::wipeNode);
+    int nodeIndex = probe.findNode(true).index;
+    for (NodeFault fault : faults.subList(0, faults.size() - 1)) {
+      DrillRunner.Action repair = fault.start(nodes.get(nodeIndex));
+      monitor.sleep(settings.faultDuration());
+      repair.run();
+      monitor.sleep(settings.faultDuration());
+      startLargeCommit(prepareLargeCommit());
+      nodeIndex = (nodeIndex + 1) % nodes.size();
+    }
+    LocalNode lastNode = nodes.get(nodeIndex);
+    return repairLater(List.of(lastNode), faults.getLast().start(lastNode));
+  }
+
+  /** The node restarts at once. */
+  private Findings wipeNodeBesideDrillView(LocalNode node)
+      throws IOException, InterruptedException {
+    String state = drillView.fetchState();
+    long startNanos = System.nanoTime();
+    wipeNode(node).run();
+    FutureTask<Double> viewSeconds =
+        new FutureTask<>(
+            () -> {
+              drillView.awaitReadiness();
+              return (System.nanoTime() - startNanos) / 1e9;
+            });
+    Thread.ofPlatform().name("drill-view").daemon().start(viewSeconds);
+    Recovery recovery = observeRecovery(List.of(node), startNanos);
+    probe.measureWait("the drill's view is ready", viewSeconds::isDone);
+    if (viewSeconds.state() != Future.State.SUCCESS) {
+      throw new RunFailedException(viewSeconds.exceptionNow().toString());
+    }
+    return new Findings(
+        recovery, "view %s, ready at %.1f s".formatted(state, viewSeconds.resultNow()), "");
   }
 
   private Findings repairLater(List<LocalNode> affectedNodes, DrillRunner.Action repair)

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The outcome of one tail drill, as a row of the summary and as a report of each second. */
 record TailResult(TailDrill drill, Timeline timeline, Findings findings) {
-  private static final String ROW_FORMAT = "%-16s %7s %5s %5s %7s %7s %5s %5s %s";
+  private static final String ROW_FORMAT = "%-19s %7s %5s %5s %7s %7s %5s %5s %s";
   static final String HEADER =
       "p99 of pages and of their worst second in ms; visible, current, ready and full speed in s\n"
           + ROW_FORMAT
@@ -69,6 +69,7 @@ record TailResult(TailDrill drill, Timeline timeline, Findings findings) {
       events  %,d acknowledged, %,d retries, %,d requests skipped, commit gap %.2f s
       page p99 in ms, by second: %s
       generator lag p99 in ms, by second: %s
+      answered tiles, by second: %s
       unanswered tiles, by second: %s
       longest send to visible in ms, by second: %s
       %s
@@ -86,6 +87,7 @@ record TailResult(TailDrill drill, Timeline timeline, Findings findings) {
             events.longestCommitGapNanos / 1e9,
             timeline.formatSeries(second -> second.queries().pages.formatWholeMillis(99)),
             timeline.formatSeries(second -> second.queries().generatorLag.formatWholeMillis(99)),
+            timeline.formatSeries(second -> second.queries().answeredCount),
             timeline.formatSeries(second -> second.queries().countUnanswered()),
             timeline.formatSeries(second -> second.events().visibility.formatWholeMillis(100)),
             findings.details)
