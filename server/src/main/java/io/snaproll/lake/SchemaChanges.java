@@ -258,13 +258,7 @@ final class SchemaChanges {
 
   private boolean canSwitch(Backfill backfill, Sources sources) {
     int replacedId = requireNonNull(history.replacedIdsById().get(backfill.viewId()));
-    return backfill.isReady()
-        && sources.gaps().stream()
-            .noneMatch(
-                gap ->
-                    !gap.hasEnded()
-                        && replacedId < gap.firstViewId()
-                        && gap.firstViewId() <= backfill.viewId());
+    return backfill.isReady() && !sources.delaysSwitch(replacedId, backfill.viewId());
   }
 
   private boolean isPendingReplacement(Backfill backfill) {

@@ -98,12 +98,14 @@ final class SourceRules {
       SourceState state = statesById.get(tables.sourceId());
       if (state == null) {
         addSource(tables, entry.snapshotId(), entry.logTimeMillis());
-      } else if (change != null && !tables.equals(state.tables())) {
+      } else if (change != null && tables.columnsHash() != state.tables().columnsHash()) {
         putState(
             (state.hasStopped() ? state : state.changePhase(Phase.COPYING)).withTables(tables));
         if (!change.isComplete(tables.sourceId())) {
           openGap(tables, entry.snapshotId(), change.firstViewId(), false);
         }
+      } else {
+        putState(state.withTables(tables));
       }
     }
   }

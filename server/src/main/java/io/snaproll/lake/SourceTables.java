@@ -9,8 +9,11 @@ import org.jspecify.annotations.Nullable;
  * What the log knows of a source's declaration, so that no outcome depends on the schema compiler.
  *
  * @param columnsHash of the columns of all its tables. When it changes, the source copies again.
+ * @param hasViewChecks whether, at the last schema change, a view still needed a former type or NOT
+ *     NULL of one of those columns
  */
-public record SourceTables(String sourceId, String name, List<Integer> tableIds, int columnsHash) {
+public record SourceTables(
+    String sourceId, String name, List<Integer> tableIds, int columnsHash, boolean hasViewChecks) {
   static List<SourceTables> listSources(Schema schema) {
     return schema.sources().stream()
         .map(
@@ -24,7 +27,9 @@ public record SourceTables(String sourceId, String name, List<Integer> tableIds,
                         .map(
                             column -> column.name() + " " + column.type() + " " + column.nullable())
                         .toList()
-                        .hashCode()))
+                        .hashCode(),
+                    source.listTableIds().stream()
+                        .anyMatch(tableId -> schema.tables().get(tableId).hasViewChecks(schema))))
         .toList();
   }
 
@@ -36,9 +41,13 @@ public record SourceTables(String sourceId, String name, List<Integer> tableIds,
     List<SourceTables> sources = listSources(changed);
     List<String> completeIds =
         sources.stream()
-            .filter(source -> !previous.contains(source))
             .filter(
-                source -> previous.stream().anyMatch(old -> old.sourceId.equals(source.sourceId)))
+                source ->
+                    previous.stream()
+                        .anyMatch(
+                            old ->
+                                old.sourceId.equals(source.sourceId)
+                                    && old.columnsHash != source.columnsHash))
             .filter(source -> source.countColumns(base) == source.countColumns(changed))
             .map(SourceTables::sourceId)
             .toList();

@@ -84,6 +84,23 @@ public record Sources(List<SourceState> states, List<SourceGap> gaps) {
         .allMatch(id -> tableGaps.stream().anyMatch(gap -> gap.tableIds().contains(id)));
   }
 
+  /**
+   * Returns whether a replacement must wait, because it would be incomplete while the view that it
+   * replaces is readable. It does not wait for a stopped source that may need its wider column: no
+   * copy could end that gap.
+   */
+  boolean delaysSwitch(int replacedViewId, int viewId) {
+    for (SourceGap gap : gaps) {
+      if (!gap.hasEnded() && replacedViewId < gap.firstViewId() && gap.firstViewId() <= viewId) {
+        SourceState writer = findWriter(gap.tableIds().getFirst());
+        if (writer == null || !writer.hasStopped() || !writer.tables().hasViewChecks()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /** Returns the first snapshot after all ended gaps of {@code view}, or 0. */
   public long findLastGapEnd(View view) {
     long endSnapshotId = 0;

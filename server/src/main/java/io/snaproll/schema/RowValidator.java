@@ -27,10 +27,7 @@ public final class RowValidator {
 
   public RowValidator(Schema schema, Table table) {
     this.table = table;
-    Stream<Check> viewChecks =
-        table.constraints().viewChecks().stream()
-            .filter(held -> schema.findView(held.viewId()).isPresent())
-            .map(Table.ViewCheck::check);
+    Stream<Check> viewChecks = table.streamViewChecks(schema);
     checks = Stream.concat(table.constraints().checks().stream(), viewChecks).toArray(Check[]::new);
     paddedColumnIndexes = Ints.toArray(table.constraints().paddedColumnIndexes());
     scans =

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,6 +169,20 @@ public final class Table {
                                 .textTypes
                                 .get(i)
                                 .equals(earlier.constraints.textTypes.get(i))));
+  }
+
+  /**
+   * Returns the rules that ingestion keeps for views of {@code schema} that await a replacement.
+   */
+  Stream<Check> streamViewChecks(Schema schema) {
+    return constraints.viewChecks.stream()
+        .filter(held -> schema.findView(held.viewId).isPresent())
+        .map(ViewCheck::check);
+  }
+
+  /** Returns whether a view of {@code schema} needs a former type or NOT NULL of a column. */
+  public boolean hasViewChecks(Schema schema) {
+    return streamViewChecks(schema).findAny().isPresent();
   }
 
   boolean hasViewCheck(int viewId) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.snaproll.common.Json;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
-import io.snaproll.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -91,15 +90,33 @@ final class SourceRulesTest {
 
   /** Otherwise each resync stops again at the value that needs the new type. */
   @Test
-  @ExpectedFailure("pending replacements")
   void stoppedCopyOfAnAddedColumnDoesNotDelayAWiderType() {
+    backfillDuringCopy("ALTER TABLE t ADD note TEXT, ALTER amount TYPE BIGINT");
+    assertThat(catalog.getVersions().history().replacedIdsById()).hasSize(1);
+    stopSource();
+    assertThat(catalog.getVersions().history().replacedIdsById()).isEmpty();
+    assertThat(state.getSources().gaps()).anyMatch(gap -> !gap.hasEnded());
+  }
+
+  @Test
+  void viewStaysReadableWhileAStoppedSourceDoesNotNeedItsReplacement() {
+    backfillDuringCopy("ALTER TABLE t ADD note TEXT; REFRESH MATERIALIZED VIEW totals");
+    stopSource();
+    assertThat(catalog.getVersions().history().replacedIdsById()).hasSize(1);
+  }
+
+  private void stopSource() {
+    apply(new Command.UpdateSource(SOURCE_ID, new SourceStep.Stop(getEpoch(), "out of range")));
+    apply(new Command.UpdateSource(SOURCE_ID, new SourceStep.FinishCleanup(getEpoch())));
+  }
+
+  private void backfillDuringCopy(String ddl) {
     apply(new Command.SetRules(LogRules.CURRENT));
     changeSchema("ALTER TABLE t ADD amount INT");
     changeSchema("CREATE VIEW totals AS SELECT id, SUM(amount) AS total FROM t GROUP BY 1");
     commit(createCommit(getEpoch(), 0, "p"));
     assertThat(state.getSources().gaps()).allMatch(SourceGap::hasEnded);
-    changeSchema("ALTER TABLE t ADD note TEXT, ALTER amount TYPE BIGINT");
-    apply(new Command.UpdateSource(SOURCE_ID, new SourceStep.Stop(getEpoch(), "out of range")));
+    changeSchema(ddl);
 
     for (Backfill backfill : catalog.getVersions().listActiveBackfills()) {
       for (int bucketId = 0; bucketId < CONFIG.bucketCount(); bucketId++) {
@@ -108,9 +125,6 @@ final class SourceRulesTest {
     }
 
     assertThat(catalog.getVersions().listActiveBackfills()).isEmpty();
-    assertThat(catalog.getVersions().history().replacedIdsById())
-        .as("pending replacements")
-        .isEmpty();
   }
 
   private long getEpoch() {
