@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 
 /**
  * Tags the last snapshot before each midnight with the date of the day that ended. The commands go
@@ -35,8 +34,7 @@ import java.util.regex.Pattern;
  * at the snapshot that completes them, which is deleted with it.
  */
 final class DailyTags {
-  private static final String PREFIX = "daily-";
-  private static final Pattern NAME = Pattern.compile(PREFIX + "\\d{4}-\\d{2}-\\d{2}");
+  private static final String PREFIX = Hold.DAILY_TAG_PREFIX;
 
   /** A past day keeps a tag that was this early, since its last snapshot may have expired. */
   private static final long MAX_ERROR_MILLIS = 60_000;
@@ -168,9 +166,7 @@ final class DailyTags {
   }
 
   private static List<Hold> listDailyTags(LakeState state) {
-    return state.getRetention().tags().stream()
-        .filter(tag -> NAME.matcher(tag.name()).matches())
-        .toList();
+    return state.getRetention().tags().stream().filter(Hold::hasDailyName).toList();
   }
 
   /** Compares names, because a caller can create a tag whose name has no valid date. */

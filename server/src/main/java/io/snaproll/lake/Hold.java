@@ -2,6 +2,7 @@ package io.snaproll.lake;
 
 import io.snaproll.access.AccessRole;
 import io.snaproll.access.Principal;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,13 @@ public record Hold(
     @Nullable Principal owner) {
   public static final String SQL_PIN_PREFIX = "sql-";
   public static final long SQL_PIN_TTL_MILLIS = 600_000;
+  public static final String DAILY_TAG_PREFIX = "daily-";
+  private static final Pattern DAILY_TAG_NAME =
+      Pattern.compile(DAILY_TAG_PREFIX + "\\d{4}-\\d{2}-\\d{2}");
+
+  public boolean hasDailyName() {
+    return DAILY_TAG_NAME.matcher(name).matches();
+  }
 
   /** A SQL transaction and a seller read only rollups. */
   boolean protectsEventFiles() {

@@ -56,7 +56,7 @@ final class Holds {
 
   /** The leader's tags have a reserve, so that a day gets its tag however many others exist. */
   private static int getMaxCount(String name, LogRules rules) {
-    boolean isAutomatic = name.startsWith("daily-") || name.startsWith("withdrawn-");
+    boolean isAutomatic = name.startsWith(Hold.DAILY_TAG_PREFIX) || name.startsWith("withdrawn-");
     return isAutomatic && rules.featureLevel() >= 3
         ? 2 * rules.maxHoldCount()
         : rules.maxHoldCount();

@@ -20,6 +20,7 @@ import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,7 +153,8 @@ final class ReadableViews {
 
   /**
    * Returns {@code options} with the companion of its tag, if that tag is in a gap and the
-   * companion has the same state of the database for all {@code requestViews}.
+   * companion has the same state of the database for all {@code requestViews}. Only the entry after
+   * the gap's end creates the companion, so until then that end stands for it.
    */
   ReadOptions resolveTag(List<View> requestViews, ReadOptions options) {
     Hold tag = options.tag().map(log.getState()::findTag).orElse(null);
@@ -160,20 +162,25 @@ final class ReadableViews {
       return options;
     }
     SourceGap gap = log.getState().getSources().findCompletingGap(requestViews, tag.snapshotId());
-    Hold companion = gap == null ? null : findCompanion(gap, tag);
-    return companion == null
+    if (gap == null) {
+      return options;
+    }
+    // An entry has created its tags before it is the latest, so the companion is read afterwards.
+    boolean isCompanionDue =
+        tag.hasDailyName() && log.getState().getLatest().id() <= gap.endSnapshotId();
+    return !isCompanionDue && !hasCompanion(gap, tag)
         ? options
         : new ReadOptions(
             options.minSnapshot(),
-            options.snapshot(),
-            Optional.of(companion.name()),
+            isCompanionDue ? OptionalLong.of(gap.endSnapshotId()) : options.snapshot(),
+            isCompanionDue ? Optional.empty() : Optional.of(gap.formatCompanionName(tag.name())),
             options.maxStalenessMillis(),
             options.csv());
   }
 
-  private @Nullable Hold findCompanion(SourceGap gap, Hold tag) {
+  private boolean hasCompanion(SourceGap gap, Hold tag) {
     Hold companion = log.getState().findTag(gap.formatCompanionName(tag.name()));
-    return companion != null && companion.snapshotId() == gap.endSnapshotId() ? companion : null;
+    return companion != null && companion.snapshotId() == gap.endSnapshotId();
   }
 
   private boolean lacksLease(Query query) {
@@ -226,7 +233,7 @@ final class ReadableViews {
     }
     String remedy =
         log.getState().getRetention().tags().stream()
-            .filter(tag -> tag.snapshotId() == snapshotId && findCompanion(gap, tag) != null)
+            .filter(tag -> tag.snapshotId() == snapshotId && hasCompanion(gap, tag))
             .map(tag -> ", such as tag=" + gap.formatCompanionName(tag.name()))
             .findAny()
             .orElse("");

@@ -17,7 +17,6 @@ import io.snaproll.lake.SourceState.AbsentRows;
 import io.snaproll.lake.SourceStep;
 import io.snaproll.lake.SourceVerification;
 import io.snaproll.node.NodeSourceLake;
-import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -267,9 +266,8 @@ final class SourceTest {
     }
   }
 
-  /** Only the next entry creates the companion, and a read before it gets a final 404. */
+  /** Only the next entry creates the companion. */
   @Test
-  @ExpectedFailure("the read at the end of the gap")
   void dailyTagAnswersAsSoonAsItsGapHasEnded() throws Exception {
     try (var fixture = startStreaming(SOURCE_DDL)) {
       // An unrelated entry may precede one read, so there are several gaps.
