@@ -2,6 +2,7 @@ package io.snaproll.ingest.source.mysql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.shyiko.mysql.binlog.network.AuthenticationException;
 import com.github.shyiko.mysql.binlog.network.Authenticator;
 import com.github.shyiko.mysql.binlog.network.ClientCapabilities;
 import com.github.shyiko.mysql.binlog.network.SSLMode;
@@ -65,7 +66,7 @@ final class MySqlConnection implements AutoCloseable {
     throwIfError(ByteBuffer.wrap(greetingBytes));
     GreetingPacket greeting = new GreetingPacket(greetingBytes);
     Socket transport = negotiateTls(url, greeting);
-    new Authenticator(greeting, channel, null, url.getUser(), url.getPassword()).authenticate();
+    authenticate(url, greeting);
     channel.authenticationComplete();
     input = new PacketInput(transport);
     socket.setSoTimeout(QUERY_TIMEOUT_MILLIS);
@@ -75,6 +76,21 @@ final class MySqlConnection implements AutoCloseable {
               .formatted(greeting.getServerVersion()));
     }
     executeSql(SESSION_SETTINGS);
+  }
+
+  /** MySQL hides that a user does not exist, by requesting an arbitrary method for it. */
+  private void authenticate(MySqlUrl url, GreetingPacket greeting) throws IOException {
+    try {
+      new Authenticator(greeting, channel, null, url.getUser(), url.getPassword()).authenticate();
+    } catch (AuthenticationException e) {
+      if (!String.valueOf(e.getMessage()).startsWith("unsupported authentication method")) {
+        throw e;
+      }
+      throw new IOException(
+          "Access denied for user '%s', which does not exist or needs caching_sha2_password"
+              .formatted(url.getUser()),
+          e);
+    }
   }
 
   static String quoteName(String name) {

@@ -111,6 +111,19 @@ final class MySqlRequirementsTest extends SharedServerTest {
     afterKey.assertStreamStops("innodb_native_foreign_keys=OFF");
   }
 
+  /** The server selects the authentication method of each missing user at random. */
+  @Test
+  void missingUserIsDeniedAccess() {
+    for (int i = 0; i < 20; i++) {
+      var settings =
+          new ConnectionSettings(server.createSettings("").url(), "absent" + i, "secret");
+      try (MySqlClient client = new MySqlClient(new MySqlUrl(settings))) {
+        assertThatThrownBy(client::openConnection)
+            .hasMessageContaining("Access denied for user 'absent" + i);
+      }
+    }
+  }
+
   @Test
   void protectsEveryConnectionAsUrlAsks(@TempDir Path directory) throws Exception {
     Follower follower = followOrders("");
