@@ -1,5 +1,7 @@
 package io.snaproll.schema;
 
+import com.google.common.collect.ImmutableList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param isWidened whether event files may have it in a narrower type
  * @param maxLength that of a CHAR(n) or VARCHAR(n), and otherwise 0
  * @param defaultValue its value in an event that omits it
+ * @param formerNames those that RENAME has replaced
  */
 public record ColumnDetails(
     Origin origin,
     @Nullable String droppedName,
     boolean isWidened,
     int maxLength,
-    @Nullable ColumnDefault defaultValue) {
+    @Nullable ColumnDefault defaultValue,
+    List<String> formerNames) {
   /** No declared name starts with an underscore. */
   private static final String DROPPED_NAME_PREFIX = "_dropped_";
 
@@ -36,7 +40,7 @@ public record ColumnDetails(
   /** Returns the details of a column of rows that are not stored. */
   static ColumnDetails ofTransientColumn(Column column) {
     Origin origin = new Origin(column.name(), column.nullable() ? null : "", null);
-    return new ColumnDetails(origin, null, false, 0, null);
+    return new ColumnDetails(origin, null, false, 0, null, List.of());
   }
 
   static String formatDroppedName(int columnIndex) {
@@ -52,6 +56,11 @@ public record ColumnDetails(
   }
 
   ColumnDetails withDefault(@Nullable ColumnDefault value) {
-    return new ColumnDetails(origin, droppedName, isWidened, maxLength, value);
+    return new ColumnDetails(origin, droppedName, isWidened, maxLength, value, formerNames);
+  }
+
+  ColumnDetails addFormerName(String name) {
+    List<String> names = ImmutableList.<String>builder().addAll(formerNames).add(name).build();
+    return new ColumnDetails(origin, droppedName, isWidened, maxLength, defaultValue, names);
   }
 }

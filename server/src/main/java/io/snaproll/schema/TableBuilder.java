@@ -77,7 +77,9 @@ final class TableBuilder {
     var origin = new ColumnDetails.Origin(storedName, notNullName, hasRows ? defaultValue : null);
     columns.add(column);
     textTypes.add(declared.type().textType());
-    details.add(new ColumnDetails(origin, null, false, declared.type().maxLength(), defaultValue));
+    details.add(
+        new ColumnDetails(
+            origin, null, false, declared.type().maxLength(), defaultValue, List.of()));
     addLengthLimit(columns.size() - 1, declared.type());
   }
 
@@ -167,14 +169,16 @@ final class TableBuilder {
   void renameColumn(int columnIndex, String name) {
     Column column = columns.get(columnIndex);
     columns.set(columnIndex, new Column(name, column.type(), column.nullable()));
+    details.set(columnIndex, details.get(columnIndex).addFormerName(column.name()));
   }
 
   /** As in PostgreSQL, the constraints that read the column go with it. */
   void dropColumn(int columnIndex) {
     ColumnDetails old = details.get(columnIndex);
     String name = columns.get(columnIndex).name();
-    details.set(columnIndex, new ColumnDetails(old.origin(), name, old.isWidened(), 0, null));
     renameColumn(columnIndex, ColumnDetails.formatDroppedName(columnIndex));
+    details.set(
+        columnIndex, new ColumnDetails(old.origin(), name, old.isWidened(), 0, null, List.of()));
     checks.removeIf(check -> check.source().columnIndexes().contains(columnIndex));
     viewChecks.removeIf(held -> held.check().source().columnIndexes().contains(columnIndex));
     dropNotNull(columnIndex);
@@ -207,7 +211,13 @@ final class TableBuilder {
     textTypes.set(columnIndex, type.textType());
     details.set(
         columnIndex,
-        new ColumnDetails(old.origin(), null, isWidened, type.maxLength(), old.defaultValue()));
+        new ColumnDetails(
+            old.origin(),
+            null,
+            isWidened,
+            type.maxLength(),
+            old.defaultValue(),
+            old.formerNames()));
     checks.removeIf(
         check ->
             check.constraint() == null && check.source().columnIndexes().contains(columnIndex));

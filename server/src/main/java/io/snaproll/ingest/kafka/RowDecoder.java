@@ -2,12 +2,16 @@ package io.snaproll.ingest.kafka;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Suppliers;
 import com.google.common.base.Utf8;
 import io.snaproll.schema.Table;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
@@ -20,15 +24,20 @@ import tools.jackson.databind.node.POJONode;
 
 /**
  * Turns the value of a record that is one row into the JSON of its event. A field that is neither
- * mapped nor a column stays in that JSON, so a mistyped path is noticed like any unknown field. The
+ * mapped nor a column stays in that JSON, so a mistyped path is noticed like any unknown field. If
+ * unknown fields are skipped, a record is refused whose column may be empty because of that. The
  * consumer's thread owns it.
  *
  * @param registry null if the records are JSON
  * @param pathsByColumn the names of the nested fields that lead to a column's value
+ * @param optionalColumns those whose path a record may lack even if {@code skipsUnknownFields}
  */
 public record RowDecoder(
-    @Nullable SchemaRegistry registry, Map<String, List<String>> pathsByColumn) {
-  static final RowDecoder FLAT_JSON = new RowDecoder(null, Map.of());
+    @Nullable SchemaRegistry registry,
+    Map<String, List<String>> pathsByColumn,
+    Set<String> optionalColumns,
+    boolean skipsUnknownFields) {
+  static final RowDecoder FLAT_JSON = new RowDecoder(null, Map.of(), Set.of(), false);
 
   /** The magic byte 0, and a schema's id. */
   private static final int FRAME_BYTES = 5;
@@ -60,6 +69,8 @@ public record RowDecoder(
               : value;
       BinaryFormats.checkNotBinary(json);
       if (pathsByColumn.isEmpty()) {
+        Supplier<JsonNode> record = Suppliers.memoize(() -> MAPPER.readTree(json));
+        checkFormerNames(table, name -> record.get().has(name));
         return json;
       }
       checkArgument(Utf8.isWellFormed(json), "the record is not valid UTF-8");
@@ -78,15 +89,31 @@ public record RowDecoder(
     pathsByColumn.values().forEach(path -> removePath(record, path));
     for (Map.Entry<String, JsonNode> field : record.properties()) {
       checkArgument(
-          !pathsByColumn.containsKey(field.getKey()),
+          !pathsByColumn.containsKey(field.getKey()) || !row.has(field.getKey()),
           "the record has a field %s besides the one that --kafka-field maps to that column",
           field.getKey());
       addField(row, field.getKey(), field.getValue(), table);
     }
+    checkFormerNames(table, row::has);
     return MAPPER.writeValueAsBytes(row);
   }
 
-  private static void copyField(
+  /** A record from before a RENAME COLUMN would otherwise lose that value. */
+  private void checkFormerNames(Table table, Predicate<String> hasField) {
+    for (int i = 0; skipsUnknownFields && i < table.columns().size(); i++) {
+      String column = table.columns().get(i).name();
+      for (String name : table.getDetails(i).formerNames()) {
+        checkArgument(
+            isColumn(table, name) || !hasField.test(name) || hasField.test(column),
+            "the record has the field %s, a former name of column %s; map it with"
+                + " --kafka-optional-field",
+            name,
+            column);
+      }
+    }
+  }
+
+  private void copyField(
       JsonNode record, List<String> path, ObjectNode row, String column, Table table) {
     if (!isColumn(table, column)) {
       throw PartitionStoppedException.createUnskippable(
@@ -104,6 +131,12 @@ public record RowDecoder(
     }
     if (!field.isMissingNode()) {
       addField(row, column, field, table);
+    } else {
+      checkArgument(
+          !skipsUnknownFields || optionalColumns.contains(column),
+          "the record lacks the path %s of --kafka-field; correct it, or use"
+              + " --kafka-optional-field",
+          String.join(".", path));
     }
   }
 

@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -66,6 +67,14 @@ final class KafkaOptions {
   private List<String> fieldMappings = new ArrayList<>();
 
   @Option(
+      names = "--kafka-optional-field",
+      paramLabel = "TOPIC:COLUMN=PATH",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Like --kafka-field, for a path that a record may lack under --kafka-skip-unknown.")
+  private List<String> optionalFieldMappings = new ArrayList<>();
+
+  @Option(
       names = "--kafka-debezium",
       paramLabel = "TOPIC=TABLE",
       showDefaultValue = Visibility.NEVER,
@@ -104,11 +113,11 @@ final class KafkaOptions {
   @Nullable KafkaSettings loadSettings() throws IOException {
     Map<String, String> properties = configFile == null ? Map.of() : readProperties(configFile);
     SchemaRegistry registry = avroMappings.isEmpty() ? null : new SchemaRegistry(properties);
-    Table<String, String, List<String>> paths = parseFieldMappings();
+    Table<String, String, List<String>> paths =
+        parseFieldMappings(Iterables.concat(fieldMappings, optionalFieldMappings));
     Map<String, KafkaSettings.Source> sources = new HashMap<>();
-    Function<String, RowDecoder> json = topic -> new RowDecoder(null, Map.copyOf(paths.row(topic)));
-    Function<String, RowDecoder> avro =
-        topic -> new RowDecoder(registry, Map.copyOf(paths.row(topic)));
+    Function<String, RowDecoder> json = topic -> createDecoder(null, topic, paths.row(topic));
+    Function<String, RowDecoder> avro = topic -> createDecoder(registry, topic, paths.row(topic));
     jsonMappings.forEach(mapping -> addSource(sources, "--kafka-json", mapping, false, json));
     avroMappings.forEach(mapping -> addSource(sources, "--kafka-avro", mapping, false, avro));
     debeziumMappings.forEach(
@@ -140,6 +149,15 @@ final class KafkaOptions {
     return new KafkaSettings(properties, sources, deadLetterTopic);
   }
 
+  private RowDecoder createDecoder(
+      @Nullable SchemaRegistry registry, String topic, Map<String, List<String>> pathsByColumn) {
+    return new RowDecoder(
+        registry,
+        Map.copyOf(pathsByColumn),
+        Set.copyOf(parseFieldMappings(optionalFieldMappings).row(topic).keySet()),
+        topicsWithUnknownFields.contains(topic));
+  }
+
   private static Map<String, String> readProperties(Path file) throws IOException {
     Properties properties = new Properties();
     try (InputStream input = Files.newInputStream(file)) {
@@ -149,9 +167,9 @@ final class KafkaOptions {
   }
 
   /** Returns the paths by topic and column. */
-  private Table<String, String, List<String>> parseFieldMappings() {
+  private static Table<String, String, List<String>> parseFieldMappings(Iterable<String> mappings) {
     Table<String, String, List<String>> paths = HashBasedTable.create();
-    for (String mapping : fieldMappings) {
+    for (String mapping : mappings) {
       Matcher matcher = FIELD_MAPPING.matcher(mapping);
       if (!matcher.matches() || paths.contains(matcher.group(1), matcher.group(2))) {
         throw new IllegalArgumentException(

@@ -17,12 +17,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.avro.io.EncoderFactory;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,7 +92,7 @@ class RowDecoderTest {
       throws IOException {
     byte[] record = encodeRecord("{'name':'c','type':" + type + "}", "{'c':" + datum + "}");
 
-    assertThat(decodeRow(new RowDecoder(registry, Map.of()), record))
+    assertThat(decodeRow(createDecoder(registry, Map.of()), record))
         .isEqualTo("{'c':" + expected + "}");
   }
 
@@ -109,7 +111,7 @@ class RowDecoderTest {
           """)
   void refusesAValueOnlyIfAColumnNeedsIt(String type, String datum, String expected)
       throws IOException {
-    RowDecoder decoder = new RowDecoder(registry, Map.of());
+    RowDecoder decoder = createDecoder(registry, Map.of());
     byte[] record = encodeRecord("{'name':'c','type':" + type + "}", "{'c':" + datum + "}");
 
     assertThatIllegalArgumentException()
@@ -134,7 +136,7 @@ class RowDecoderTest {
   void mapsNestedJsonAndLeavesUnmappedFieldsUnknown(String json, String expected) {
     for (String frame : List.of("", "\0\0\0\0\7")) {
       byte[] record = (frame + json).replace('\'', '"').getBytes(UTF_8);
-      assertThat(decodeRow(new RowDecoder(null, PATHS), record)).isEqualTo(expected);
+      assertThat(decodeRow(createDecoder(null, PATHS), record)).isEqualTo(expected);
     }
   }
 
@@ -155,7 +157,50 @@ class RowDecoderTest {
   void refusesAmbiguousJson(String json) {
     assertThatIllegalArgumentException()
         .isThrownBy(
-            () -> decodeRow(new RowDecoder(null, PATHS), json.replace('\'', '"').getBytes(UTF_8)));
+            () -> decodeRow(createDecoder(null, PATHS), json.replace('\'', '"').getBytes(UTF_8)));
+  }
+
+  @Test
+  void skippingUnknownFieldsRequiresEachPathThatIsNotOptional() throws IOException {
+    RowDecoder required = new RowDecoder(null, PATHS, Set.of(), true);
+    RowDecoder optional = new RowDecoder(null, PATHS, Set.of("c"), true);
+    byte[] mistyped = "{\"a\":{\"bb\":1}}".getBytes(UTF_8);
+    byte[] avro = encodeRecord("{'name':'aa','type':'long'}", "{'aa':1}");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> decodeRow(required, mistyped))
+        .withMessageContaining("lacks the path a.b");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> decodeRow(new RowDecoder(registry, PATHS, Set.of(), true), avro))
+        .withMessageContaining("lacks the path a.b");
+    assertThat(decodeRow(required, "{\"a\":null}".getBytes(UTF_8))).isEqualTo("{'c':null}");
+    assertThat(decodeRow(optional, mistyped)).isEqualTo("{'a.bb':null}");
+  }
+
+  @Test
+  void skippingUnknownFieldsDoesNotSkipTheFormerNameOfAColumn() {
+    var base =
+        SchemaDefinition.capture(
+                "CREATE TABLE t (id INT PRIMARY KEY, v INT NOT NULL, c INT) WITH (version_column ="
+                    + " 'v')")
+            .compile();
+    String ddl = "ALTER TABLE t RENAME c TO d; ALTER TABLE t RENAME d TO e";
+    Table table = SchemaDefinition.capture(base, ddl).compileChange(base).tables().getFirst();
+    RowDecoder flat = new RowDecoder(null, Map.of(), Set.of(), true);
+    RowDecoder mapped = new RowDecoder(null, Map.of("e", List.of("d")), Set.of("e"), true);
+    byte[] both = "{\"d\":1,\"e\":2}".getBytes(UTF_8);
+
+    for (RowDecoder decoder : List.of(flat, mapped)) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> decoder.decodeRow("{\"c\":1}".getBytes(UTF_8), table))
+          .withMessageContaining("field c, a former name of column e");
+    }
+    assertThat(flat.decodeRow(both, table)).isEqualTo(both);
+    for (String json : List.of("{\"d\":1}", "{\"e\":1}")) {
+      assertThat(mapped.decodeRow(json.getBytes(UTF_8), table))
+          .asString(UTF_8)
+          .isEqualTo("{\"e\":1}");
+    }
   }
 
   @Test
@@ -164,12 +209,12 @@ class RowDecoderTest {
         encodeRecord(
             "{'name':'renamed','aliases':['c'],'type':'string','default':null}", "{'renamed':'x'}");
 
-    assertThat(decodeRow(new RowDecoder(registry, Map.of()), record)).isEqualTo("{'c':'x'}");
+    assertThat(decodeRow(createDecoder(registry, Map.of()), record)).isEqualTo("{'c':'x'}");
   }
 
   @Test
   void mappingToAMissingColumnStopsWithoutDroppingRecords() {
-    RowDecoder decoder = new RowDecoder(null, Map.of("absent", List.of("a")));
+    RowDecoder decoder = createDecoder(null, Map.of("absent", List.of("a")));
 
     assertThatThrownBy(() -> decodeRow(decoder, "{}".getBytes(UTF_8)))
         .isInstanceOfSatisfying(
@@ -185,7 +230,7 @@ class RowDecoderTest {
                 + "{'name':'t','type':{'type':'long','logicalType':'timestamp-millis'}},"
                 + "{'name':'a','type':{'type':'map','values':'string'}}",
             "{'next':null,'x':[null],'d':'1','t':5,'a':{'b':'text'}}");
-    RowDecoder decoder = new RowDecoder(registry, PATHS);
+    RowDecoder decoder = createDecoder(registry, PATHS);
     assertThat(decodeRow(decoder, record)).startsWith("{'c':'text',");
     Random random = new Random(1);
     int refusedCount = 0;
@@ -212,7 +257,7 @@ class RowDecoderTest {
         formatAnswer("{'type':'record','name':'r','fields':[{'name':'c','type':'e'}]}")
             .replaceFirst("^\\{", "{\"references\":[{\"subject\":\"a b\",\"version\":2}],"));
     answersByPath.put("/schemas/ids/3", "");
-    RowDecoder decoder = new RowDecoder(registry, Map.of());
+    RowDecoder decoder = createDecoder(registry, Map.of());
 
     assertThat(decodeRow(decoder, new byte[] {0, 0, 0, 0, 1, 0})).isEqualTo("{'c':'x'}");
     for (byte id : new byte[] {2, 3}) {
@@ -244,6 +289,11 @@ class RowDecoderTest {
   }
 
   /** Repeats the call while the schema is on its way, as a stopped partition does. */
+  private static RowDecoder createDecoder(
+      @Nullable SchemaRegistry registry, Map<String, List<String>> pathsByColumn) {
+    return new RowDecoder(registry, pathsByColumn, Set.of(), false);
+  }
+
   private static String decodeRow(RowDecoder decoder, byte[] record) {
     while (true) {
       try {
