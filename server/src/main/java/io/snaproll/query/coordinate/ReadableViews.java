@@ -195,8 +195,11 @@ final class ReadableViews {
             ? versions.getLatest()
             : log.getState().findReadSchema(snapshotId);
     // A query that was parsed before a REVOKE may have waited for a snapshot after it.
+    // The name of a replaced view has the grant of its replacement.
     if (query.requiredGrant() != Grant.NONE
-        && !schema.getGrant(view).includes(query.requiredGrant())) {
+        && !schema
+            .getGrant(schema.findView(view.name()).orElse(view))
+            .includes(query.requiredGrant())) {
       return QueryParser.createMissingGrantError(view.name(), schema);
     }
     if (!schema.hasNamedView(view)) {

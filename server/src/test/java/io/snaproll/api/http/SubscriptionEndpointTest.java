@@ -224,6 +224,17 @@ final class SubscriptionEndpointTest {
   }
 
   @Test
+  void aSellerLearnsThatItsGrantedViewWasReplaced() throws Exception {
+    RawHttpClient stream = subscribe(createSeller("seller_id=1"), "totals?seller_id=1");
+    readAnswer(stream);
+
+    server.changeSchema("REFRESH MATERIALIZED VIEW totals");
+
+    assertEnds(stream, "not_found", "replaced");
+    readAnswer(subscribe(createSeller("seller_id=1"), "totals?seller_id=1"));
+  }
+
+  @Test
   void aShutdownEndsAndRefusesSubscriptions() throws Exception {
     RawHttpClient stream = subscribe(Caller.LOCAL, TOTAL);
     readAnswer(stream);
