@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QueryTree {
   private static final int MAX_DEPTH = 400;
+
+  /** The analysis and the evaluation follow a column into its CTE, on the same stack. */
+  private static final int MAX_CHAINED_DEPTH = 4_000;
+
   private static final int BYTES_PER_CHARACTER = 16;
   private static final Pattern TOKEN =
       Pattern.compile("[(){}]|(?:[^ \n(){}\\\\]++|\\\\.)++", Pattern.DOTALL);
@@ -112,7 +116,35 @@ public final class QueryTree {
     limits.reserve((long) text.length() * BYTES_PER_CHARACTER);
     Iterator<String> tokens =
         TOKEN.matcher(text).results().map(match -> unwrapToken(match.group())).iterator();
-    return readNode(tokens.next(), tokens, 0);
+    QueryTree tree = readNode(tokens.next(), tokens, 0);
+    tree.checkChainedDepth(new HashMap<>());
+    return tree;
+  }
+
+  /** A CTE precedes its readers. Among CTEs of one name, the deepest counts. */
+  private void checkChainedDepth(Map<String, Integer> depthsByName) {
+    children.forEach(child -> child.checkChainedDepth(depthsByName));
+    if (!is("COMMONTABLEEXPR") || fields.isEmpty()) {
+      return;
+    }
+    int inputDepth = 0;
+    for (QueryTree entry : findAll("RANGETBLENTRY")) {
+      inputDepth = Math.max(inputDepth, depthsByName.getOrDefault(entry.get("ctename").tag, 0));
+    }
+    int depth = depthsByName.merge(get("ctename").tag, inputDepth + measureDepth(), Math::max);
+    if (depth > MAX_CHAINED_DEPTH) {
+      throw SqlState.STATEMENT_TOO_COMPLEX.createError(
+          "a chain of CTEs has more than %d levels of nesting together, of which each CTE has at least 3"
+              .formatted(MAX_CHAINED_DEPTH / 2));
+    }
+  }
+
+  private int measureDepth() {
+    int depth = 0;
+    for (QueryTree child : children) {
+      depth = Math.max(depth, 1 + child.measureDepth());
+    }
+    return depth;
   }
 
   private static String unwrapToken(String token) {

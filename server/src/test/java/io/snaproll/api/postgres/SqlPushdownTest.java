@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -155,5 +156,23 @@ class SqlPushdownTest {
     }
     assertThat(query(connection, sql + " SELECT n FROM t300 WHERE seller_id = 9"))
         .containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 400, 1200", "150, 12, 40"})
+  void limitsTheDepthOfChainedCtes(int operatorCount, int acceptedCount, int refusedCount)
+      throws SQLException {
+    assertThat(query(connection, formatChain(acceptedCount, operatorCount))).containsExactly("9");
+    assertRefused(connection, formatChain(refusedCount, operatorCount), "54001", "chain of CTEs");
+  }
+
+  private static String formatChain(int tableCount, int operatorCount) {
+    StringBuilder sql = new StringBuilder("WITH t0 AS (SELECT MAX(seller_id) s FROM revenue)");
+    for (int i = 1; i <= tableCount; i++) {
+      sql.append(
+          ",t%d AS MATERIALIZED(SELECT s%s s FROM t%d)"
+              .formatted(i, "+0".repeat(operatorCount), i - 1));
+    }
+    return sql + " SELECT LEAST(s, 9) FROM t" + tableCount + " WHERE s >= 9";
   }
 }
