@@ -203,8 +203,7 @@ public final class Session {
       SessionZone parseZone,
       boolean isPaged) {
     Statement statement = prepared.statement;
-    if (statement != Control.COMMIT
-        && statement != Control.ROLLBACK
+    if (!(statement instanceof Statement.EndTransaction)
         && !(statement instanceof Statement.Savepoint(String command, _)
             && command.equals("ROLLBACK"))) {
       checkNotFailed();
@@ -278,6 +277,7 @@ public final class Session {
         listener.deallocate(name);
         yield complete(name == null ? "DEALLOCATE ALL" : "DEALLOCATE");
       }
+      case Statement.EndTransaction end -> applyTransactionEnd(end);
       case Control control -> applyControl(control);
     };
   }
@@ -791,15 +791,31 @@ public final class Session {
     releasePin();
   }
 
+  /** As in PostgreSQL, no transaction follows a COMMIT that is refused. */
+  private CompletableFuture<Result> applyTransactionEnd(Statement.EndTransaction statement) {
+    if (statement.chains() && status == Status.IDLE) {
+      throw SqlState.NO_ACTIVE_TRANSACTION.createError("AND CHAIN needs a transaction of BEGIN");
+    }
+    String accessMode = settings.isReadOnly() ? "on" : "off";
+    CompletableFuture<Result> ending;
+    if (statement.isCommit() && status != Status.FAILED) {
+      ending = commitTransaction();
+    } else {
+      endTransaction(false);
+      ending = complete("ROLLBACK");
+    }
+    return !statement.chains()
+        ? ending
+        : ending.thenApply(
+            result -> {
+              status = Status.OPEN;
+              settings = settings.assignValue(Setting.READ_ONLY, accessMode);
+              return result;
+            });
+  }
+
   private CompletableFuture<Result> applyControl(Control control) {
     return switch (control) {
-      case COMMIT, ROLLBACK -> {
-        if (control == Control.COMMIT && status != Status.FAILED) {
-          yield commitTransaction();
-        }
-        endTransaction(false);
-        yield complete("ROLLBACK");
-      }
       case RESET_ALL -> {
         resetSettings("RESET ALL");
         yield complete("RESET");

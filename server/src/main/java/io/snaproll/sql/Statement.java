@@ -67,6 +67,9 @@ sealed interface Statement {
   record SetMode(String command, Setting setting, @Nullable Boolean isReadOnly)
       implements Statement {}
 
+  /** COMMIT or ROLLBACK. If {@code chains}, a transaction of the same access mode follows it. */
+  record EndTransaction(boolean isCommit, boolean chains) implements Statement {}
+
   /** One of several statements, which is prepared when those before it have run. */
   record Deferred(String text) implements Statement {}
 
@@ -119,8 +122,6 @@ sealed interface Statement {
 
   /** A statement without operands. */
   enum Control implements Statement {
-    COMMIT,
-    ROLLBACK,
     RESET_ALL,
     DISCARD_ALL
   }

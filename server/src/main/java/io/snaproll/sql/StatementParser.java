@@ -248,10 +248,11 @@ final class StatementParser {
       if (!isCommit && tokens.accept("to")) {
         return parseSavepoint("ROLLBACK");
       }
-      if (!tokens.acceptAll("and", "no", "chain") && !tokens.isAtEnd()) {
-        throw SqlException.unsupported("ending a transaction with CHAIN or PREPARED");
+      if (tokens.peek().is("prepared")) {
+        throw SqlException.unsupported("a prepared transaction");
       }
-      return isCommit ? Control.COMMIT : Control.ROLLBACK;
+      boolean chains = !tokens.acceptAll("and", "no", "chain") && tokens.acceptAll("and", "chain");
+      return new Statement.EndTransaction(isCommit, chains);
     }
     if (tokens.accept("set")) {
       return parseSet();

@@ -218,6 +218,33 @@ class SqlWriteTest {
   }
 
   @Test
+  void andChainBeginsATransactionOfTheSameAccessMode() throws SQLException {
+    try (Connection connection = node.connect();
+        Connection observer = node.connect()) {
+      assertRefused(connection, "COMMIT AND CHAIN", "25P01", "BEGIN");
+      assertRefused(connection, formatInsert(1) + "; ROLLBACK AND CHAIN", "25P01", "BEGIN");
+      query(connection, "BEGIN; SET LOCAL app.x = 'y';" + formatInsert(2) + "; COMMIT AND CHAIN");
+      assertThat(readIds(connection)).containsExactly("2");
+      assertThat(query(connection, "SELECT current_setting('app.x', true)")).doesNotContain("y");
+      query(connection, formatInsert(3) + "; ROLLBACK WORK AND CHAIN;" + formatInsert(4));
+      assertRefused(connection, "SELECT 1 / 0", "22012", "zero");
+      query(connection, "END AND CHAIN;" + formatInsert(5));
+      query(connection, "ROLLBACK; BEGIN READ ONLY");
+      assertThat(readIds(connection)).containsExactly("2");
+
+      query(observer, formatInsert(6));
+      String snapshotId = query(observer, "SHOW snaproll.snapshot_id").getFirst();
+      query(connection, "COMMIT AND CHAIN; SET snaproll.min_snapshot = " + snapshotId);
+      assertThat(readIds(connection)).containsExactly("2", "6");
+      assertRefused(connection, formatInsert(7), "25006", "read-only");
+      query(connection, "ABORT AND CHAIN");
+      assertRefused(connection, formatInsert(8), "25006", "read-only");
+      query(connection, "ROLLBACK AND NO CHAIN;" + formatInsert(9));
+      assertThat(readIds(connection)).containsExactly("2", "6", "9");
+    }
+  }
+
+  @Test
   void aTransactionCommitsItsRowsTogetherOrNotAtAll() throws SQLException {
     try (Connection connection = node.connect();
         Connection observer = node.connect()) {
