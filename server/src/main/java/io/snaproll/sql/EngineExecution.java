@@ -172,8 +172,7 @@ final class EngineExecution {
               frame.settings.assignZone(frame.literalZone),
               planning);
       if (!prepared.hasColumns(parsed.columns())) {
-        throw SqlState.FEATURE_NOT_SUPPORTED.createError(
-            "the statement's view has other columns now; prepare it again");
+        throw SqlException.createResultTypeError();
       }
       List<@Nullable EncodedValue> values = new ArrayList<>();
       for (ParameterType type : prepared.parameterTypes()) {

@@ -385,8 +385,7 @@ final class CommandProcessor {
               Prepared current = statements.getFirst();
               if (!current.columns().equals(statement.columns())
                   || !current.parameterTypes().equals(statement.parameterTypes())) {
-                throw SqlState.FEATURE_NOT_SUPPORTED.createError(
-                    "the statement's view has other columns now; prepare it again");
+                throw SqlException.createResultTypeError();
               }
               objects.closeStatement(name);
               objects.addStatement(name, statement.withPlan(current));

@@ -10,6 +10,7 @@ import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ValueText;
 import io.snaproll.sql.Session;
 import io.snaproll.sql.error.SqlException;
+import io.snaproll.sql.error.SqlState;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -141,6 +142,10 @@ final class MessageWriter {
     String severity = isFatal ? "FATAL" : "ERROR";
     begin('E').writeByte('S').writeString(severity).writeByte('V').writeString(severity);
     writeByte('C').writeString(error.code());
+    if (error.state() == SqlState.RESULT_TYPE_CHANGED) {
+      // By this routine, pgJDBC, asyncpg and Rails know that they must prepare the statement again.
+      writeByte('R').writeString("RevalidateCachedQuery");
+    }
     writeByte('M').writeString(error.detail()).writeByte(0).end();
   }
 

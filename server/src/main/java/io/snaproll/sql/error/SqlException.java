@@ -56,6 +56,13 @@ public final class SqlException extends RuntimeException {
     return SqlState.FEATURE_NOT_SUPPORTED.createError(feature + " is not supported");
   }
 
+  /** Clients recognize PostgreSQL's wording. */
+  public static SqlException createResultTypeError() {
+    return SqlState.RESULT_TYPE_CHANGED.createError(
+        "cached plan must not change result type: the statement's view has other columns now;"
+            + " prepare it again");
+  }
+
   /** Returns the refusal in {@code failure}; any other exception is a defect, and is logged. */
   public static SqlException from(Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;

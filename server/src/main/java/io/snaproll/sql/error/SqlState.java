@@ -47,7 +47,8 @@ public enum SqlState {
   QUERY_CANCELED("57014", ErrorCode.UNPROCESSABLE),
   SNAPSHOT_TOO_OLD("72000", ErrorCode.SNAPSHOT_EXPIRED),
   INTERNAL_ERROR("XX000", ErrorCode.INTERNAL),
-  /** These two follow the states whose codes they share, which an error of the engine gets. */
+  /** These follow the states whose codes they share, which an error of the engine gets. */
+  RESULT_TYPE_CHANGED("0A000"),
   VIEW_OVERFLOW("22003", ErrorCode.VIEW_OVERFLOW),
   VIEW_FAILED("54000", ErrorCode.VIEW_FAILED),
   VIEW_RESTATING("55006", ErrorCode.VIEW_RESTATING);

@@ -39,6 +39,11 @@ class SqlSchemaChangeTest {
           "CREATE MATERIALIZED VIEW revenue AS SELECT currency, SUM(version * 2) AS sale_count FROM"
               + " sales GROUP BY 1");
       assertThat(sumRows(statement)).isEqualTo(200);
+
+      // The driver prepares the statement again, because its result has another column.
+      assertThat(SqlNode.query(connection, "SELECT * FROM revenue")).isNotEmpty();
+      node.changeSchema("CREATE OR REPLACE VIEW revenue AS SELECT COUNT(*) AS n FROM sales");
+      assertThat(SqlNode.query(connection, "SELECT * FROM revenue")).containsExactly("100");
     }
   }
 
