@@ -25,9 +25,33 @@ final class WriteParser {
     if (tokens.accept("insert")) {
       return parseInsert(text, tokens);
     }
-    return DEFINITION_COMMANDS.stream().anyMatch(tokens.peek()::is)
-        ? new Statement.Define(readCommandTag(tokens), StatementParser.getSource(text))
-        : null;
+    if (DEFINITION_COMMANDS.stream().noneMatch(tokens.peek()::is)) {
+      return null;
+    }
+    String command = readCommandTag(tokens);
+    // A source names the schemas of another database.
+    return new Statement.Define(
+        command,
+        command.equals("CREATE SOURCE") ? StatementParser.getSource(text) : removeSchemaName(text));
+  }
+
+  /** Drops each {@code public.}, unless the statement also has a table or an alias of that name. */
+  private static String removeSchemaName(StatementText text) {
+    List<Token> tokens = text.tokens();
+    StringBuilder ddl = new StringBuilder();
+    int copiedLength = tokens.getFirst().start();
+    for (int i = 1; i < tokens.size(); i++) {
+      Token token = tokens.get(i);
+      if (token.isIdentifier() && token.text().equals(Catalog.VIEW_SCHEMA)) {
+        if (i + 2 >= tokens.size() || !tokens.get(i + 1).is(".") || tokens.get(i - 1).is(".")) {
+          return StatementParser.getSource(text);
+        }
+        ddl.append(text.script(), copiedLength, token.start());
+        ddl.append(tokens.get(i - 1).end() == token.start() ? " " : "");
+        copiedLength = tokens.get(i + 2).start();
+      }
+    }
+    return ddl.append(text.script(), copiedLength, tokens.getLast().end()).toString();
   }
 
   /** Reads a name that may follow that of the one schema, and returns it without columns. */

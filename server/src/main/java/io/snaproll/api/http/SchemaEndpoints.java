@@ -177,16 +177,27 @@ final class SchemaEndpoints {
         .thenApply(warnings -> describeSchema(warnings, WorkLimits.NONE));
   }
 
-  /** Applies {@code ddl} to the newest version. */
+  /** Applies {@code ddl} to the newest version, and to the next one if another change is first. */
   CompletableFuture<WritePath.SchemaChange> changeNewestSchema(String ddl) {
-    return log.syncOrFail()
-        .thenComposeAsync(
-            _ -> {
-              int baseVersion = lake.schema().version();
-              return propose(baseVersion, ddl)
-                  .thenApply(warnings -> new WritePath.SchemaChange(baseVersion + 1, warnings));
-            },
-            executor);
+    return log.syncOrFail().thenComposeAsync(_ -> proposeAtNewestVersion(ddl), executor);
+  }
+
+  private CompletableFuture<WritePath.SchemaChange> proposeAtNewestVersion(String ddl) {
+    int baseVersion = lake.schema().version();
+    return propose(baseVersion, ddl)
+        .thenApply(warnings -> new WritePath.SchemaChange(baseVersion + 1, warnings))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof RequestException refusal
+                        && refusal.code() == ErrorCode.CONFLICT
+                    ? log.syncOrFail()
+                        .thenComposeAsync(
+                            _ ->
+                                lake.schema().version() > baseVersion
+                                    ? proposeAtNewestVersion(ddl)
+                                    : CompletableFuture.failedFuture(refusal),
+                            executor)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Returns the warnings. */

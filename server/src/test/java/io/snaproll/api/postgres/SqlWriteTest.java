@@ -24,8 +24,13 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -399,6 +404,43 @@ class SqlWriteTest {
       query(connection, "ALTER VIEW sizes RENAME TO doubled");
       query(connection, "DROP VIEW doubled");
       assertRefused(connection, "TABLE doubled", "42P01", "doubled");
+    }
+  }
+
+  @Test
+  void concurrentSchemaChangesAreAllApplied() throws Exception {
+    List<Callable<List<String>>> changes = new ArrayList<>();
+    for (String name : List.of("first_count", "second_count", "third_count", "fourth_count")) {
+      changes.add(
+          () -> {
+            try (Connection connection = node.connect()) {
+              query(connection, "CREATE VIEW " + name + " AS SELECT COUNT(*) AS n FROM items");
+              return query(connection, "TABLE " + name);
+            }
+          });
+    }
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<List<String>> rows : executor.invokeAll(changes)) {
+        assertThat(rows.get()).hasSize(1);
+      }
+    }
+  }
+
+  @Test
+  void aDefinitionMayNameTheSchemaPublic() throws SQLException {
+    try (Connection connection = node.connect()) {
+      query(
+          connection,
+          """
+          CREATE TABLE public.notes (id INT PRIMARY KEY, v INT NOT NULL) WITH (version_column = 'v');
+          ALTER TABLE"public"."notes" ADD COLUMN label TEXT DEFAULT 'public.x';
+          CREATE VIEW public.labels AS SELECT public.notes.label FROM PUBLIC . notes;
+          CREATE VIEW aliased AS SELECT public.id FROM notes AS public\
+          """);
+      query(connection, "INSERT INTO public.notes VALUES (7, 1)");
+      assertThat(query(connection, "SELECT label || id FROM labels, aliased"))
+          .containsExactly("public.x7");
+      assertRefused(connection, "DROP VIEW other.labels", "22023", "cannot have a schema");
     }
   }
 
