@@ -43,6 +43,8 @@ class ViewErrorTest {
       """
       CREATE TABLE visits (id BIGINT PRIMARY KEY, version BIGINT NOT NULL, page BIGINT NOT NULL,
         label BIGINT NOT NULL) WITH (version_column = 'version');
+      CREATE TABLE clicks (id BIGINT PRIMARY KEY, version BIGINT NOT NULL, page BIGINT NOT NULL,
+        label BIGINT NOT NULL) WITH (version_column = 'version');
       CREATE TABLE sales (id BIGINT PRIMARY KEY, version BIGINT NOT NULL, seller_id BIGINT NOT NULL,
         day DATE NOT NULL, buyer_id BIGINT NOT NULL, amount BIGINT NOT NULL)
         WITH (version_column = 'version');
@@ -51,6 +53,8 @@ class ViewErrorTest {
       CREATE MATERIALIZED VIEW busiest_page AS
       SELECT MAX(visit_count) AS visit_count
       FROM (SELECT page, COUNT(*) AS visit_count FROM visits GROUP BY 1) p;
+      CREATE MATERIALIZED VIEW click_pairs AS
+      SELECT a.label, COUNT(*) AS pair_count FROM clicks a JOIN clicks b USING (page) GROUP BY 1;
       CREATE MATERIALIZED VIEW scaled AS
       SELECT seller_id, day, SUM(amount * factor) AS total
       FROM sales JOIN factors USING (id) GROUP BY 1, 2;
@@ -82,6 +86,9 @@ class ViewErrorTest {
 
   @Test
   void failsOnlyTheViewThatExceedsItsBudget() {
+    // The log has this failure before the restart, and need not have that of pairs.
+    commitRows("clicks", REPEATED_ROW_COUNT, id -> formatVisit(id, 1, 2));
+    waitUntilListedAsFailed("click_pairs");
     long earlierId = commitRows("visits", 3, id -> formatVisit(id, 1, 1));
     long failedId = commitRows("visits", REPEATED_ROW_COUNT, id -> formatVisit(id, 2, 2));
     assertPairsHaveFailed(failedId, REPEATED_ROW_COUNT);
@@ -92,9 +99,9 @@ class ViewErrorTest {
     long amendedId = commitRows("visits", REPEATED_ROW_COUNT, id -> formatVisit(id, 3, id / 2));
     assertPairsHaveFailed(amendedId, 2);
     assertAnswer("pairs?snapshot=" + earlierId, "[[0,9]]");
-    waitUntil(
-        "the schema lists the failure",
-        () -> JoinClient.fetchViewState(cluster.getClient(2), "pairs").equals("failed"));
+    waitUntilListedAsFailed("pairs");
+    assertThat(JoinClient.fetchViewState(cluster.getClient(1), "click_pairs")).isEqualTo("failed");
+    assertRefusal("click_pairs?min_snapshot=" + amendedId, "view_failed", "budget");
 
     ApiClient admin = cluster.getClient(0);
     JoinClient.changeSchema(admin, "DROP MATERIALIZED VIEW pairs").requireStatus(200);
@@ -120,6 +127,12 @@ class ViewErrorTest {
     assertAllAnswers("min_snapshot=" + amendedId);
     assertOverflow("snapshot=" + overflowId);
     assertAllAnswers("snapshot=" + earlierId);
+  }
+
+  private static void waitUntilListedAsFailed(String viewName) {
+    waitUntil(
+        "the schema lists the failure of " + viewName,
+        () -> JoinClient.fetchViewState(cluster.getClient(2), viewName).equals("failed"));
   }
 
   private static void assertPairsHaveFailed(long snapshotId, int maxVisitCount) {
