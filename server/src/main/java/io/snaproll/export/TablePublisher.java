@@ -12,7 +12,7 @@ import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.datafile.RowFileWriter;
 import io.snaproll.lake.iceberg.CurrentTable;
-import io.snaproll.lake.iceberg.DayFile;
+import io.snaproll.lake.iceberg.CurrentTable.SnapshotFiles;
 import io.snaproll.runtime.Environment;
 import io.snaproll.schema.View;
 import java.io.IOException;
@@ -20,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -76,7 +75,7 @@ final class TablePublisher {
     // Another node may have published a later snapshot. After a failure, this one may have expired.
     TableState previous = table.beginRound() ? newest : null;
     newest = null;
-    NavigableMap<Long, Set<DayFile>> filesBySnapshotId = new TreeMap<>();
+    NavigableMap<Long, SnapshotFiles> filesBySnapshotId = new TreeMap<>();
     boolean hasAllTags = true;
     for (Hold tag : tags) {
       hasAllTags &= tryExportTag(tag.snapshotId(), filesBySnapshotId);
@@ -91,7 +90,7 @@ final class TablePublisher {
     try (var pin = new ExportPin(context.environment, context.proposer, current.snapshotId())) {
       filesBySnapshotId.put(current.snapshotId(), exportDays(current, pin));
     }
-    table.finishRound(rows, new CurrentTable.Content(rows.id(), filesBySnapshotId, exportedTags));
+    table.finishRound(new CurrentTable.Content(filesBySnapshotId, exportedTags));
     newest = current;
     publishedTags = hasAllTags ? tags : exportedTags;
   }
@@ -116,7 +115,7 @@ final class TablePublisher {
    * Leaves out a snapshot that has no current rows, or has them by another time column. Returns
    * false if it cannot be read yet, as while it is rebuilt.
    */
-  private boolean tryExportTag(long snapshotId, Map<Long, Set<DayFile>> filesBySnapshotId)
+  private boolean tryExportTag(long snapshotId, Map<Long, SnapshotFiles> filesBySnapshotId)
       throws IOException {
     try {
       TableState state = taggedStates.get(snapshotId);
@@ -146,12 +145,14 @@ final class TablePublisher {
     return RowFileWriter.listFields(view).get(requireNonNull(view.findRowKey()).timeIndex()).id();
   }
 
-  private Set<DayFile> exportDays(TableState state, DayExporter.SnapshotLease lease)
+  private SnapshotFiles exportDays(TableState state, DayExporter.SnapshotLease lease)
       throws IOException {
     new DayExporter(context.reader, table, state, context.environment.nextRandomLong(), lease)
         .writeMissingDays();
-    return state.days().stream()
-        .flatMap(day -> requireNonNull(table.findFiles(day)).stream())
-        .collect(Collectors.toUnmodifiableSet());
+    return new SnapshotFiles(
+        state.rows(),
+        state.days().stream()
+            .flatMap(day -> requireNonNull(table.findFiles(day)).stream())
+            .collect(Collectors.toUnmodifiableSet()));
   }
 }

@@ -186,19 +186,23 @@ class CurrentRowsTest {
           """);
       client.sendWithRetries("PUT", "/v1/tags/before", "{}").requireStatus(201);
       Path changeFile =
-          Files.writeString(directory.resolve("add.sql"), "ALTER TABLE notes ADD COLUMN extra INT");
+          Files.writeString(
+              directory.resolve("add.sql"),
+              "ALTER TABLE notes ADD COLUMN extra INT DEFAULT 9; ALTER TABLE notes RENAME price TO"
+                  + " cost");
       Launcher.Result change =
           Launcher.runCommand("schema", "--url", client.getUrl(), "--apply", changeFile);
       assertThat(change.exitCode()).as(change.getOutput()).isZero();
       assertThat(change.getOutput()).contains("notes").doesNotContain("$days");
-      waitUntilReadable(client, "notes?extra.is_null=true");
+      waitUntilReadable(client, "notes?extra=9");
       iceberg.waitUntilPublished(
           commitNotes(client, "{'id':3,'version':1,'seller_id':8,'due':'2027-01-05','extra':4}\n"));
       iceberg.waitForMetadata(
           "the added column", metadata -> metadata.toString().contains("extra"));
-      assertThat(iceberg.readLines("before", "id,due,price,tag,extra", "true"))
-          .containsExactlyInAnyOrder(
-              "1,1969-12-31,1.25,secret-value,None", "2,None,-2.50,nörd,None");
+      assertThat(iceberg.listColumnNames("before"))
+          .containsExactly("id", "version", "seller_id", "due", "price", "tag");
+      assertThat(iceberg.readLines("before", "id,due,price,tag", "true"))
+          .containsExactlyInAnyOrder("1,1969-12-31,1.25,secret-value", "2,None,-2.50,nörd");
       assertThat(client.queryRollup("notes?tag=before&tag.eq=secret-value").getRows())
           .isEqualTo(formatJson("[[1,1,7,'1969-12-31',1.25,'secret-value']]"));
 
@@ -214,8 +218,8 @@ class CurrentRowsTest {
       assertThat(erase.exitCode()).as(erase.getOutput()).isZero();
       assertThat(ValueSearch.listFilesWithText(cluster.getLakeDirectory(), "secret-value"))
           .isEmpty();
-      assertThat(iceberg.readLines("main", "id,tag,extra", "true"))
-          .containsExactlyInAnyOrder("1,None,None", "2,nörd,None", "3,None,4");
+      assertThat(iceberg.readLines("main", "id,cost,tag,extra", "true"))
+          .containsExactlyInAnyOrder("1,1.25,None,9", "2,-2.50,nörd,9", "3,None,None,4");
       assertThat(client.queryRollup("notes?seller_id=7&group_by=id,tag").getRows())
           .isEqualTo(formatJson("[[1,null],[2,'nörd']]"));
       client.queryRollup("notes?tag=before").requireStatus(404);

@@ -18,12 +18,16 @@ import tools.jackson.databind.json.JsonMapper;
 record IcebergScan(Path tableDirectory) {
   static final String PYTHON = System.getenv("PYICEBERG_PYTHON");
 
-  private static final String PROGRAM =
+  private static final String SCAN_PROGRAM =
       """
       import datetime, sys
       from pyiceberg.table import StaticTable
       table = StaticTable.from_metadata(sys.argv[1])
       scan = table.scan(sys.argv[4], snapshot_id=table.snapshot_by_name(sys.argv[2]).snapshot_id)
+      """;
+
+  private static final String PRINT_ROWS =
+      """
       for row in scan.to_arrow().to_pylist():
           values = [row[name] for name in sys.argv[3].split(",")]
           print(*[v.strftime("%FT%TZ") if isinstance(v, datetime.datetime) else v for v in values], sep=",")
@@ -31,6 +35,15 @@ record IcebergScan(Path tableDirectory) {
 
   /** Returns one line for each row of a branch or tag, in any order. */
   List<String> readLines(String reference, String columnNames, String filter) {
+    return runScan(PRINT_ROWS, reference, columnNames, filter);
+  }
+
+  List<String> listColumnNames(String reference) {
+    return runScan("print(*scan.to_arrow().column_names, sep='\\n')", reference, "", "true");
+  }
+
+  private List<String> runScan(
+      String program, String reference, String columnNames, String filter) {
     Launcher.Result result =
         Launcher.runToCompletion(
             new ProcessBuilder(
@@ -38,7 +51,7 @@ record IcebergScan(Path tableDirectory) {
                 "-X",
                 "utf8",
                 "-c",
-                PROGRAM,
+                SCAN_PROGRAM + program,
                 tableDirectory.toString(),
                 reference,
                 columnNames,

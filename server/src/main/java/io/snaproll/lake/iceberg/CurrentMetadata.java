@@ -35,19 +35,24 @@ final class CurrentMetadata {
     spec = PartitionSpec.builderFor(schema).day(timeName, "_day").build();
   }
 
-  /** Each snapshot overwrites the days in which it differs from the one before. */
+  /**
+   * Each snapshot has the columns of its time, and overwrites the days in which it differs from the
+   * one before.
+   */
   void writeVersion(TableVersions versions, int version, CurrentTable.Content content)
       throws IOException {
     String identity = tableKey + "/" + rows.tables().getFirst().id();
     try (var writer =
         new VersionWriter(lake, versions, version, identity, schema, List.of(spec), Map.of())) {
       Set<DayFile> previous = Set.of();
-      for (Map.Entry<Long, Set<DayFile>> snapshot : content.filesBySnapshotId().entrySet()) {
-        Set<DayFile> files = snapshot.getValue();
+      for (Map.Entry<Long, CurrentTable.SnapshotFiles> snapshot :
+          content.filesBySnapshotId().entrySet()) {
+        Set<DayFile> files = snapshot.getValue().files();
         Set<DayFile> removed = Sets.difference(previous, files);
         Set<DayFile> added = Sets.difference(files, previous);
         writer.addSnapshot(
             snapshot.getKey(),
+            IcebergSchema.convertRows(snapshot.getValue().rows()),
             !removed.isEmpty() || !added.isEmpty(),
             table -> {
               OverwriteFiles overwrite = table.newOverwrite();

@@ -34,9 +34,11 @@ public final class CurrentTable {
   /** Each version may rewrite every day, so this bounds the copies of a table. */
   private static final long GRACE_MILLIS = Duration.ofMinutes(15).toMillis();
 
+  /** One snapshot's files, and the view whose columns they have. */
+  public record SnapshotFiles(View rows, Set<DayFile> files) {}
+
   /** A version. The last snapshot is the current one, and each tag names one of them. */
-  public record Content(
-      int viewId, NavigableMap<Long, Set<DayFile>> filesBySnapshotId, List<Hold> tags) {}
+  public record Content(NavigableMap<Long, SnapshotFiles> filesBySnapshotId, List<Hold> tags) {}
 
   private record Write(Day day, long writeId) {}
 
@@ -137,8 +139,9 @@ public final class CurrentTable {
   }
 
   /** Writes a version unless the last has {@code content}, and deletes what no reader needs. */
-  public void finishRound(View rows, Content content) throws IOException {
+  public void finishRound(Content content) throws IOException {
     if (!content.equals(published)) {
+      View rows = content.filesBySnapshotId().lastEntry().getValue().rows();
       new CurrentMetadata(lake, tableKey, rows).writeVersion(versions, lastVersion + 1, content);
       lastVersion++;
       publishedKeys = versions.listKeys(lastVersion);
@@ -147,7 +150,7 @@ public final class CurrentTable {
     long nowMillis = monotonicMillis.getAsLong();
     versions.deleteVersions(expiry.recordVersion(lastVersion, nowMillis));
     Set<DayFile> unusedFiles = new HashSet<>(files);
-    content.filesBySnapshotId().values().forEach(unusedFiles::removeAll);
+    content.filesBySnapshotId().values().forEach(used -> unusedFiles.removeAll(used.files()));
     unusedSinceMillis.keySet().retainAll(unusedFiles);
     Set<Integer> discardedIds = lake.catalog().getVersions().listDiscardedViewIds();
     for (DayFile file : unusedFiles) {

@@ -68,6 +68,7 @@ final class MetadataWriter {
         }
         writer.addSnapshot(
             snapshotId,
+            schema,
             !addedFiles.isEmpty(),
             icebergTable -> {
               AppendFiles append = icebergTable.newAppend();

@@ -3,6 +3,7 @@ package io.snaproll.lake.iceberg;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.snaproll.lake.Hold;
@@ -11,6 +12,7 @@ import io.snaproll.runtime.Interrupts;
 import io.snaproll.store.ConcurrentRequests;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +31,9 @@ import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Writes one version of an Iceberg table's metadata, in which each snapshot has the id of a lake
@@ -50,6 +53,10 @@ final class VersionWriter implements AutoCloseable {
   private final MemoryTableOperations operations;
   private final ConcurrentRequests<Boolean> puts =
       new ConcurrentRequests<>(MAX_CONCURRENT_PUT_COUNT);
+
+  /** By schema id. The first is the current one. */
+  private final List<Schema> schemas = new ArrayList<>();
+
   private @Nullable Snapshot lastSnapshot;
 
   /**
@@ -84,14 +91,19 @@ final class VersionWriter implements AutoCloseable {
     specs.stream().skip(1).forEach(builder::addPartitionSpec);
     emptyTable = builder.discardChanges().build();
     metadata = TableMetadata.buildFrom(emptyTable);
+    schemas.add(schema);
     operations = new MemoryTableOperations(emptyTable, store.locate(keyPrefix) + "-");
   }
 
   /**
-   * Snapshots are added by ascending id. {@code change} starts the update that leads to this one.
+   * Snapshots are added by ascending id. A reader that names this one gets {@code schema}, and
+   * {@code change} starts the update that leads to it.
    */
   void addSnapshot(
-      long snapshotId, boolean changesFiles, Function<BaseTable, SnapshotUpdate<?>> change)
+      long snapshotId,
+      Schema schema,
+      boolean changesFiles,
+      Function<BaseTable, SnapshotUpdate<?>> change)
       throws IOException {
     Interrupts.checkNotInterrupted();
     Snapshot snapshot =
@@ -99,8 +111,19 @@ final class VersionWriter implements AutoCloseable {
             ? commitSnapshot(snapshotId, change)
             : createEmptySnapshot(lastSnapshot, snapshotId);
     // The copy lacks the manifest list that a snapshot caches.
-    metadata.addSnapshot(SnapshotParser.fromJson(SnapshotParser.toJson(snapshot, false)));
+    var copy = (ObjectNode) JsonMapper.shared().readTree(SnapshotParser.toJson(snapshot, false));
+    copy.put("schema-id", registerSchema(schema));
+    metadata.addSnapshot(SnapshotParser.fromJson(copy.toString()));
     lastSnapshot = snapshot;
+  }
+
+  /** Returns its schema id. The builder numbers distinct schemas in the same way. */
+  private int registerSchema(Schema schema) {
+    if (schemas.stream().noneMatch(schema::sameSchema)) {
+      schemas.add(schema);
+      metadata.addSchema(schema);
+    }
+    return Iterables.indexOf(schemas, schema::sameSchema);
   }
 
   /** Makes the last snapshot the current one. Returns the newest version. */
@@ -154,15 +177,20 @@ final class VersionWriter implements AutoCloseable {
         new TreeMap<>(Maps.filterKeys(parent.summary(), key -> key.startsWith("total-")));
     summary.put("operation", DataOperations.APPEND);
     return SnapshotParser.fromJson(
-        JsonUtil.mapper()
+        JsonMapper.shared()
             .writeValueAsString(
                 Map.of(
-                    "sequence-number", parent.sequenceNumber() + 1,
-                    "snapshot-id", snapshotId,
-                    "parent-snapshot-id", parent.snapshotId(),
-                    "timestamp-ms", parent.timestampMillis(),
-                    "summary", summary,
-                    "manifest-list", parent.manifestListLocation(),
-                    "schema-id", parent.schemaId())));
+                    "sequence-number",
+                    parent.sequenceNumber() + 1,
+                    "snapshot-id",
+                    snapshotId,
+                    "parent-snapshot-id",
+                    parent.snapshotId(),
+                    "timestamp-ms",
+                    parent.timestampMillis(),
+                    "summary",
+                    summary,
+                    "manifest-list",
+                    parent.manifestListLocation())));
   }
 }
