@@ -23,41 +23,41 @@ final class CurrentRowsStatements {
   /** A read decodes all columns of each row. */
   private static final int MAX_COLUMN_COUNT = 1_000;
 
+  private final ScriptContext script;
   private final List<Table> tables;
   private final ViewStatements views;
 
   /** {@code tables} is the list that the script's statements change. */
-  CurrentRowsStatements(List<Table> tables, ViewStatements views) {
+  CurrentRowsStatements(ScriptContext script, List<Table> tables, ViewStatements views) {
+    this.script = script;
     this.tables = tables;
     this.views = views;
   }
 
-  /** Returns the statement by which an erasure replaces a table's rows at all snapshots. */
+  /**
+   * Returns the statement by which an erasure replaces a table's rows at all snapshots. New DDL
+   * cannot have it.
+   */
   static String formatDiscard(Table table) {
     return "ALTER TABLE \"" + table.name() + '"' + DISCARD_SUFFIX;
   }
 
-  /** Returns false, and reads nothing, if the statement is of another kind. */
-  boolean tryCompileStatement(DdlReader reader) {
+  /** Returns false, and reads nothing, if the action of ALTER TABLE is of another kind. */
+  boolean tryCompileAction(DdlReader reader, Table table) {
     TokenReader tokens = reader.tokens;
-    boolean hasOptions =
-        (tokens.peek(3).is("set") || tokens.peek(3).is("reset")) && tokens.peek(4).is("(");
-    if (!(hasOptions || tokens.peek(3).is("discard")) || !tokens.acceptAll("alter", "table")) {
-      return false;
-    }
-    Table table = TableStatements.getTable(tables, reader.readName());
-    if (tokens.acceptAll("discard", "current", "rows")) {
+    if (!script.isNew() && tokens.acceptAll("discard", "current", "rows")) {
       views.discardCurrentRows(table.id());
     } else if (tokens.acceptAll("set", "(")) {
       setOptions(table, reader.readOptionList(TIME_OPTION, SORT_OPTION));
-    } else if (tokens.acceptAll("reset", "(")
-        && Set.copyOf(tokens.readList(tokens::readName)).equals(Set.of(TIME_OPTION, SORT_OPTION))) {
+    } else if (tokens.acceptAll("reset", "(")) {
+      if (!Set.copyOf(tokens.readList(tokens::readName)).equals(Set.of(TIME_OPTION, SORT_OPTION))) {
+        throw new SchemaException("use RESET (time_column, sort_columns); neither works alone");
+      }
       tokens.expect(")");
       defineViews(table, null);
     } else {
-      throw new SchemaException("use RESET (time_column, sort_columns); neither works alone");
+      return false;
     }
-    tokens.expectEnd();
     return true;
   }
 

@@ -73,11 +73,12 @@ public record SchemaDefinition(
   /**
    * Returns the change that discards a table's current rows at all snapshots, and rebuilds them.
    */
-  public static SchemaDefinition captureDiscard(Schema base, Table table) {
-    return capture(base, CurrentRowsStatements.formatDiscard(table));
+  public static SchemaDefinition ofDiscard(Table table) {
+    return new SchemaDefinition(
+        CurrentRowsStatements.formatDiscard(table), Map.of(), CURRENT_DDL_VERSION, null, Map.of());
   }
 
-  /** Returns whether {@link #captureDiscard} could have returned this. It compiles nothing. */
+  /** Returns whether {@link #ofDiscard} could have returned this. It compiles nothing. */
   public boolean discardsRows() {
     return ddl.endsWith(CurrentRowsStatements.DISCARD_SUFFIX);
   }

@@ -31,7 +31,7 @@ final class TableStatements {
     this.views = views;
     this.sources = sources;
     this.arrangements = arrangements;
-    currentRows = new CurrentRowsStatements(tables, views);
+    currentRows = new CurrentRowsStatements(script, tables, views);
   }
 
   static @Nullable Table findTable(List<Table> tables, String name) {
@@ -55,7 +55,7 @@ final class TableStatements {
 
   /** Returns false, and reads nothing, if the statement is of another kind. */
   boolean tryCompileStatement(StatementText statement, DdlReader reader) {
-    if (!currentRows.tryCompileStatement(reader) && !tryChangeTable(statement, reader.tokens)) {
+    if (!tryChangeTable(statement, reader.tokens)) {
       return false;
     }
     currentRows.updateViews();
@@ -75,7 +75,7 @@ final class TableStatements {
       }
       return true;
     }
-    if (script.version() > 0 && tokens.acceptAll("alter", "table")) {
+    if (tokens.acceptAll("alter", "table")) {
       List<Table> original = List.copyOf(tables);
       var _ =
           DdlReader.compileInGrammar(
@@ -135,13 +135,24 @@ final class TableStatements {
       return;
     }
     do {
-      // The views before and after an action read different versions of the table.
-      arrangements.stopSharing();
       Table table = getTable(tables, name);
-      new TableAlteration(script, tables, views, sources.findWriter(table), reader, table)
-          .compileAction();
+      if (!currentRows.tryCompileAction(reader, table)) {
+        alterColumns(reader, table);
+      }
     } while (tokens.accept(","));
     tokens.expectEnd();
+  }
+
+  private void alterColumns(DdlReader reader, Table table) {
+    if (script.version() == 0) {
+      throw new SchemaException(
+          "ALTER TABLE of columns and constraints is not supported in a lake's first schema;"
+              + " declare them in CREATE TABLE");
+    }
+    // The views before and after an action read different versions of the table.
+    arrangements.stopSharing();
+    new TableAlteration(script, tables, views, sources.findWriter(table), reader, table)
+        .compileAction();
     arrangements.stopSharing();
   }
 

@@ -247,7 +247,11 @@ public final class View {
 
   /** Returns false for the day digests of current rows, which are no concern of a user. */
   public boolean isListed() {
-    return !name.endsWith(CurrentRows.DAYS_SUFFIX);
+    return !isDayDigestsName(name);
+  }
+
+  public static boolean isDayDigestsName(String name) {
+    return name.endsWith(CurrentRows.DAYS_SUFFIX);
   }
 
   /** Returns null unless the view has the current rows of the table of its name. */

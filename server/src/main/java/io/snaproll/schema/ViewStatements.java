@@ -301,7 +301,7 @@ final class ViewStatements {
     CurrentRows rows = view.findCurrentRows();
     if (rows != null) {
       listRowViews(rows.table().id()).stream()
-          .map(other -> requireNonNull(other.findCurrentRows()))
+          .map(this::updateRows)
           .forEach(this::defineCurrentRows);
       return;
     }
@@ -427,11 +427,19 @@ final class ViewStatements {
     firstRowViewIdsByTableId.put(tableId, nextViewId);
     retiredViews.removeIf(view -> view.hasRowsOf(tableId));
     for (DeclaredView previous : listRowViews(tableId)) {
-      DeclaredView view = declareRowView(requireNonNull(previous.findCurrentRows()), previous);
+      DeclaredView view = declareRowView(updateRows(previous), previous);
       grants.inheritGrant(previous, view);
       findViews(previous.lineageId()).forEach(this::removeView);
       views.add(view);
     }
+  }
+
+  /**
+   * Returns a view's definition for the present table, which it lacks if its replacement failed.
+   */
+  private CurrentRows updateRows(DeclaredView view) {
+    CurrentRows rows = requireNonNull(view.findCurrentRows());
+    return new CurrentRows(rows.kind(), tables.get(rows.table().id()), rows.options());
   }
 
   private DeclaredView declareRowView(CurrentRows rows, @Nullable DeclaredView previous) {

@@ -9,6 +9,7 @@ import io.snaproll.ingest.parse.EventParser;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.CheckConstraint;
 import io.snaproll.schema.Column;
+import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.RowText;
 import io.snaproll.schema.Table;
@@ -20,6 +21,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TableChangeTest {
   private static final String SOURCE_DDL =
@@ -177,6 +179,29 @@ class TableChangeTest {
     assertThat(Recompute.checkViews(log.getSchema())).isEmpty();
     log.changeSchema("DROP MATERIALIZED VIEW best, sums; DROP TABLE t");
     assertThat(log.getSchema().views()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fee", "charge"})
+  void refreshAfterAFailedReplacementGivesCurrentRowsTheNewColumns(String newName)
+      throws IOException {
+    log.changeSchema(
+        "ALTER TABLE t ADD sold DATE, ADD fee INT NOT NULL DEFAULT 1,"
+            + " SET (time_column = 'sold', sort_columns = 'id')");
+    log.finishBackfills();
+    int replacementId = log.getSchema().nextViewId();
+    log.changeSchema(
+        "ALTER TABLE t ALTER fee TYPE BIGINT, ALTER fee DROP NOT NULL, RENAME fee TO " + newName);
+    log.applyCommand(new Command.ReportBackfill(replacementId, 0, "fails"));
+    assertThat(log.getView("t").dimensions())
+        .endsWith(new Column("fee", ColumnType.INTEGER, false));
+
+    log.changeSchema("REFRESH MATERIALIZED VIEW t");
+    log.finishBackfills();
+
+    assertThat(log.getView("t").dimensions())
+        .endsWith(new Column(newName, ColumnType.BIGINT, true));
+    assertThat(Recompute.checkViews(log.getSchema())).isEmpty();
   }
 
   /** An erasure is refused for any other view that reads its column. */

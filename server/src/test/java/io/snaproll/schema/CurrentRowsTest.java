@@ -42,6 +42,8 @@ final class CurrentRowsTest {
           """
           ALTER TABLE t ADD COLUMN extra INTEGER
           ALTER TABLE t SET (time_column = 'limit')
+          ALTER TABLE IF EXISTS ONLY t SET (sort_columns = 'id')
+          ALTER TABLE t ADD due DATE, SET (time_column = 'due'), RENAME v TO revision
           REFRESH MATERIALIZED VIEW t
           """)
   void changeReplacesBothViewsAndKeepsTheGrant(String ddl) {
@@ -60,8 +62,7 @@ final class CurrentRowsTest {
     Schema granted = applyChange(base, ENABLE + "GRANT SELECT ON t TO seller");
 
     Schema discarded =
-        SchemaDefinition.captureDiscard(granted, granted.tables().getFirst())
-            .compileChange(granted);
+        SchemaDefinition.ofDiscard(granted.tables().getFirst()).compileChange(granted);
 
     assertThat(granted.withoutDiscardedViews(discarded).views()).isEmpty();
     assertThat(discarded.views()).extracting(View::id).containsExactly(2, 3);
@@ -88,6 +89,7 @@ final class CurrentRowsTest {
           ALTER TABLE t SET (sort_columns = 'id, sold')               | must be distinct
           ALTER TABLE t SET (version_column = 'v')                    | option version_column is not supported
           ALTER TABLE t RESET (time_column)                           | neither works alone
+          ALTER TABLE t DISCARD CURRENT ROWS                          | unsupported SQL at 'DISCARD
           DROP MATERIALIZED VIEW t                                    | t is a table
           ALTER MATERIALIZED VIEW t RENAME TO u                       | t is a table
           CREATE OR REPLACE MATERIALIZED VIEW t AS SELECT id FROM t   | name t is used twice

@@ -96,7 +96,7 @@ final class ErasureEndpoints {
     }
     return Command.ChangeSchema.create(
         latest,
-        SchemaDefinition.captureDiscard(latest, table),
+        SchemaDefinition.ofDiscard(table),
         Backfill.computeStepCount(log.getState().getLatest().totalRowCount()));
   }
 

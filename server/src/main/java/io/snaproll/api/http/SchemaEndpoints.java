@@ -386,6 +386,7 @@ final class SchemaEndpoints {
       viewsByName.put(view.name(), body);
     }
     viewsByName.keySet().removeIf(CheckConstraint::isValidationName);
+    viewsByName.keySet().removeIf(View::isDayDigestsName);
     return List.copyOf(viewsByName.values());
   }
 
