@@ -109,6 +109,7 @@ final class SchemaCompiler {
     if (statements.isEmpty()) {
       throw new SchemaException("the schema change has no statement");
     }
+    tableStatements.finishScript();
     return createSchema();
   }
 

@@ -6,6 +6,7 @@ import io.snaproll.schema.syntax.TokenReader;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles the statements of a script that create, alter and drop tables. One thread uses it. */
@@ -93,6 +94,25 @@ final class TableStatements {
       return true;
     }
     return false;
+  }
+
+  /**
+   * Completes the script. A source writes NULL to a dropped column, whatever its database has, so
+   * current rows that have such a column must not answer until their replacement is ready.
+   */
+  void finishScript() {
+    for (SourceDeclaration source : sources.listSources()) {
+      for (int tableId : source.listTableIds()) {
+        Table table = tables.get(tableId);
+        if (IntStream.range(0, table.columns().size())
+            .anyMatch(
+                i ->
+                    table.isColumnDropped(i)
+                        && !views.listRowViewsWithColumn(table, i).isEmpty())) {
+          views.recreateCurrentRows(tableId);
+        }
+      }
+    }
   }
 
   /** Records the outcome of each validation that {@code change} ends. */

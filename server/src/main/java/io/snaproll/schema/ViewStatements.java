@@ -422,10 +422,15 @@ final class ViewStatements {
     }
   }
 
-  /** Unlike a replacement, the new views have their names at once, and no tag keeps the old. */
+  /** Like {@link #recreateCurrentRows}, but no tag keeps the old views. */
   void discardCurrentRows(int tableId) {
     firstRowViewIdsByTableId.put(tableId, nextViewId);
     retiredViews.removeIf(view -> view.hasRowsOf(tableId));
+    recreateCurrentRows(tableId);
+  }
+
+  /** Unlike a replacement, the new views have their names at once. */
+  void recreateCurrentRows(int tableId) {
     for (DeclaredView previous : listRowViews(tableId)) {
       DeclaredView view = declareRowView(updateRows(previous), previous);
       grants.inheritGrant(previous, view);
@@ -499,7 +504,8 @@ final class ViewStatements {
               CurrentRows rows = view.findCurrentRows();
               return rows != null
                   && rows.table().id() == table.id()
-                  && columnIndex < rows.table().columns().size();
+                  && columnIndex < rows.table().columns().size()
+                  && !rows.table().isColumnDropped(columnIndex);
             })
         .toList();
   }

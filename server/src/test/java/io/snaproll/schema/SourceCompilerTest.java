@@ -3,10 +3,12 @@ package io.snaproll.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import io.snaproll.schema.SourceDeclaration.MappedTable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SourceCompilerTest {
   private static final Schema BASE =
@@ -32,6 +34,40 @@ final class SourceCompilerTest {
     assertThat(second.tables())
         .containsExactly(new MappedTable("Db", "Items", 0), new MappedTable("", "b", 1));
     assertThat(second.formatId()).isNotEqualTo(first.formatId());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE SOURCE s FROM MYSQL CONNECTION db FOR TABLES (t) / ALTER TABLE t DROP note",
+        "CREATE SOURCE s FROM MYSQL CONNECTION db FOR TABLES (t) / ALTER TABLE t DROP note, ADD"
+            + " note INT",
+        "ALTER TABLE t DROP note / CREATE SOURCE s FROM MYSQL CONNECTION db FOR TABLES (t)"
+      })
+  void noCurrentRowsHaveAColumnThatTheSourceNoLongerFills(String changes) {
+    Schema first =
+        changeSchema(
+            BASE,
+            """
+            CREATE TABLE t (id INT PRIMARY KEY, v BIGINT NOT NULL, day DATE, note TEXT)
+            WITH (version_column = 'v', time_column = 'day', sort_columns = 'id');
+            GRANT SELECT ON t TO seller
+            """);
+    Schema schema = first;
+    for (String ddl : Splitter.on('/').split(changes)) {
+      schema = changeSchema(schema, ddl);
+    }
+
+    assertThat(schema.listRowViewIds(3))
+        .isNotEmpty()
+        .doesNotContainAnyElementsOf(first.listRowViewIds(3));
+    assertThat(schema.sellerViews()).containsExactly(schema.findView("t").orElseThrow());
+    assertThat(changeSchema(schema, "DROP TABLE b").listRowViewIds(3))
+        .isEqualTo(schema.listRowViewIds(3));
+  }
+
+  private static Schema changeSchema(Schema base, String ddl) {
+    return SchemaDefinition.capture(base, ddl).compileChange(base);
   }
 
   @ParameterizedTest

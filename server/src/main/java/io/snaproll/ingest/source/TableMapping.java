@@ -48,7 +48,7 @@ public record TableMapping(String schemaName, String tableName, Table table) {
         columnIndexes[sourceIndex] = i;
       } else if (i < table.initialColumnCount()) {
         throw new SourceStoppedException(
-            "%s has no column %s, which table %s declares; add it to the database"
+            "%s has no column %s, which table %s declares; add it to the database, or drop it from that table"
                 .formatted(this, column.name(), table));
       }
     }
