@@ -18,8 +18,8 @@ import java.util.stream.IntStream;
 
 /**
  * Converts between rows and {@link KeyedRecord}s. A key is the table's id and the key columns, and
- * the values are the other columns but the version. Each column is a tag and its value, if it has
- * one. The encoding never leaves the process. One thread owns a codec.
+ * the values are the other columns but the version and the dropped ones. Each column is a tag and
+ * its value, if it has one. The encoding never leaves the process. One thread owns a codec.
  */
 final class RecordCodec {
   private static final int NULL_TAG = 0;
@@ -46,7 +46,7 @@ final class RecordCodec {
               mapping,
               table.keyColumnIndexes().stream().mapToInt(Integer::intValue).toArray(),
               IntStream.range(0, varchars.length)
-                  .filter(i -> i != table.versionColumnIndex())
+                  .filter(i -> i != table.versionColumnIndex() && !table.isColumnDropped(i))
                   .filter(i -> !table.keyColumnIndexes().contains(i))
                   .toArray(),
               varchars));

@@ -241,6 +241,19 @@ final class SourceTest {
   }
 
   @Test
+  void copyAfterADroppedColumnWritesNoRow() throws Exception {
+    try (var fixture = startStreaming(SOURCE_DDL)) {
+      long eventCount = fixture.node.getCluster().state().getLatest().totalRowCount();
+      long copyId = fixture.getState().progress().copySnapshotId();
+      fixture.changeSchema("ALTER TABLE t0 DROP amount CASCADE");
+      waitUntil(() -> fixture.getState().progress().copySnapshotId() > copyId, TIMEOUT);
+
+      assertThat(fixture.node.getCluster().state().getLatest().totalRowCount())
+          .isEqualTo(eventCount);
+    }
+  }
+
+  @Test
   void sourceThatWroteNothingLeavesItsTablesReadable() throws Exception {
     try (var fixture = new SourceFixture(directory, SOURCE_DDL, LIMITS)) {
       fixture.changeSchema("DROP SOURCE shop");
