@@ -282,13 +282,14 @@ public final class QueryBinder {
     return new Operator.Elements(type, execution -> generateSeries(type, arguments, execution));
   }
 
-  /** Leaves a NULL, a series that descends and a long one to the engine. */
+  /** Leaves a NULL, a series that may descend and a long one to the engine. */
   private static List<@Nullable Object> generateSeries(
       SqlType type, List<Scalar> arguments, Execution execution) {
     Object step = arguments.size() > 2 ? execution.evaluateConstant(arguments.get(2)) : (Object) 1L;
     if (!(execution.evaluateConstant(arguments.get(0)) instanceof Long first)
         || !(execution.evaluateConstant(arguments.get(1)) instanceof Long last)
         || step == null
+        || (step instanceof Times.SqlInterval distance && distance.hasNegativePart())
         || first > last) {
       throw createRefusal("this generate_series");
     }

@@ -123,10 +123,7 @@ final class WindowBinder {
           requireSupport(
               switch (execution.evaluateConstant(offset)) {
                 case null -> false;
-                case Times.SqlInterval(var total, long dayCount) ->
-                    total.monthCount() >= 0
-                        && dayCount >= 0
-                        && total.micros() >= dayCount * Times.MICROS_PER_DAY;
+                case Times.SqlInterval interval -> !interval.hasNegativePart();
                 case Object number -> Numbers.toDecimal(number).signum() >= 0;
               },
               "this offset");

@@ -39,7 +39,11 @@ public final class Times {
       Pattern.compile("([+-]?\\d+) *(day|week)", Pattern.CASE_INSENSITIVE);
 
   /** An interval, with the days that {@code total} counts as 24 hours, although a zone's vary. */
-  public record SqlInterval(Interval total, long dayCount) {}
+  public record SqlInterval(Interval total, long dayCount) {
+    public boolean hasNegativePart() {
+      return total.monthCount() < 0 || dayCount < 0 || total.micros() < dayCount * MICROS_PER_DAY;
+    }
+  }
 
   private Times() {}
 

@@ -164,6 +164,15 @@ class NodePlanTest {
     }
   }
 
+  /** PostgreSQL takes the direction of a step from years of 360 days. */
+  @Test
+  void theEngineDecidesTheDirectionOfAStepWithBothSigns() throws SQLException {
+    String series = "generate_series(TIMESTAMP '2027-01-01', '2027-01-20', '1 year -362 days')";
+    try (Connection connection = node.connect()) {
+      assertThat(query(connection, "SELECT COUNT(*) FROM " + series)).containsExactly("0");
+    }
+  }
+
   /** This fails once the JDK and PostgreSQL have versions of Unicode that differ in a case. */
   @Test
   void mapsTheCaseOfEveryCodePointAsPostgresDoes() throws SQLException {
