@@ -131,28 +131,29 @@ public final class Table {
     return new Table(this, schemaVersion, columns, unchecked, newLifetime);
   }
 
-  /** Returns this table with only the columns of an {@code earlier} version, under those names. */
+  /**
+   * Returns this table with the columns of an {@code earlier} version, under those names. It
+   * includes those that were dropped since, because a list of column aliases counts them.
+   */
   Table withNamesOf(Table earlier) {
     int count = earlier.columns.size();
     var narrowed =
         new Constraints(
             List.of(),
             constraints.textTypes.subList(0, count),
-            constraints.details.subList(0, count),
+            IntStream.range(0, count)
+                .mapToObj(i -> (isColumnDropped(i) ? earlier : this).getDetails(i))
+                .toList(),
             List.of());
     return new Table(this, schemaVersion, applyNames(columns, earlier.columns), narrowed, lifetime);
   }
 
-  /** Returns as many of {@code columns} as {@code earlier} has. A dropped one stays unnamed. */
+  /** Returns as many of {@code columns} as {@code earlier} has, under its names. */
   static List<Column> applyNames(List<Column> columns, List<Column> earlier) {
     return IntStream.range(0, earlier.size())
         .mapToObj(
-            i -> {
-              Column column = columns.get(i);
-              return ColumnDetails.isDroppedName(column.name())
-                  ? column
-                  : new Column(earlier.get(i).name(), column.type(), column.nullable());
-            })
+            i ->
+                new Column(earlier.get(i).name(), columns.get(i).type(), columns.get(i).nullable()))
         .toList();
   }
 

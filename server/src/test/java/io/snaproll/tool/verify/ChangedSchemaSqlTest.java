@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Lake;
+import io.snaproll.schema.View;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,6 +55,23 @@ class ChangedSchemaSqlTest {
     assertThat(listGroups(builder.lake, "squares")).containsExactly("3,18");
   }
 
+  @Test
+  void refreshKeepsTheColumnAliasesOfAViewAfterADrop(@TempDir Path directory) throws IOException {
+    LakeBuilder builder = new LakeBuilder(directory, DDL);
+    builder.commitChange(
+        "ALTER TABLE t ADD y INT, ADD z INT; CREATE MATERIALIZED VIEW aliased AS"
+            + " SELECT d, COUNT(*) AS n FROM t AS u(a, b, c, d) GROUP BY 1");
+    builder.commitEvents("{\"id\":1,\"v\":1,\"x\":5,\"y\":6,\"z\":7}");
+    builder.commitChange("ALTER TABLE t DROP x CASCADE; REFRESH MATERIALIZED VIEW aliased");
+
+    View replacement = builder.lake.schema().views().getLast();
+
+    assertThat(builder.lake.schema().isReplacement(replacement.id())).isTrue();
+    assertThat(IntStream.range(2, 5).filter(index -> replacement.readsColumn(0, index)))
+        .containsExactly(3);
+    assertThat(listGroups(builder.lake, replacement)).containsExactly("6,1");
+  }
+
   private static List<String> listRows(Lake lake, long snapshotId) throws IOException {
     SnapshotSql sql = SnapshotSql.load(Lake.open(lake.store()), snapshotId);
     try (DuckDb database = new DuckDb()) {
@@ -62,13 +81,17 @@ class ChangedSchemaSqlTest {
   }
 
   private static List<String> listGroups(Lake lake, String viewName) throws IOException {
+    return listGroups(lake, lake.schema().findView(viewName).orElseThrow());
+  }
+
+  private static List<String> listGroups(Lake lake, View view) throws IOException {
     SnapshotSql sql = SnapshotSql.load(lake, null);
     try (DuckDb database = new DuckDb()) {
       new Recompute(
               database,
               sql.selectTable(sql.getSchema().tables().getFirst(), lake.store()::locate),
               1_000)
-          .evaluateView(sql.getSchema().findView(viewName).orElseThrow());
+          .evaluateView(view);
       return selectRows(database, "_groups");
     }
   }
