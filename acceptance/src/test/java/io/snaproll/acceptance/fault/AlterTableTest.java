@@ -37,7 +37,7 @@ class AlterTableTest {
       """
       CREATE TABLE items (id INT PRIMARY KEY, v BIGINT NOT NULL, seller_id INT NOT NULL,
         cents INT NOT NULL CHECK (cents >= 0), price DECIMAL(9,2), first TEXT, second TEXT,
-        secret TEXT NOT NULL DEFAULT 'hidden') WITH (version_column = 'v');
+        secret TEXT NOT NULL DEFAULT 'hidden', phone TEXT DEFAULT 'unlisted') WITH (version_column = 'v');
       CREATE TABLE drafts (id INT PRIMARY KEY, v BIGINT NOT NULL) WITH (version_column = 'v');
       CREATE MATERIALIZED VIEW totals AS
         SELECT seller_id, first, COUNT(cents) AS n, SUM(cents) AS cents, SUM(price) AS price
@@ -90,8 +90,10 @@ class AlterTableTest {
             "items",
             "--where",
             "id=1",
+            "--where",
+            "phone=unlisted",
             "--columns",
-            "secret,email");
+            "secret,email,phone");
       } finally {
         isStopping.set(true);
       }
@@ -137,7 +139,7 @@ class AlterTableTest {
         ALTER TABLE items RENAME first TO other;
         ALTER TABLE items RENAME second TO first;
         ALTER TABLE items RENAME other TO second;
-        ALTER TABLE items DROP secret, ADD secret INT, ADD fee INT NOT NULL DEFAULT 3,
+        ALTER TABLE items DROP secret, DROP phone, ADD secret INT, ADD fee INT NOT NULL DEFAULT 3,
           ADD email TEXT DEFAULT 'none';
         ALTER TABLE items ALTER fee SET DEFAULT 4;
         CREATE MATERIALIZED VIEW fees AS SELECT seller_id, first, SUM(fee) AS fee FROM items GROUP BY 1, 2;
@@ -188,7 +190,7 @@ class AlterTableTest {
     assertSucceeded(
         Launcher.runToCompletion(
             SparkSubmit.buildCommand(directory, cluster.getLakeDirectory().toString(), client)));
-    assertThat(readFirstItem("--tag=old")).containsExactly("1,1,0,0,null,a,b,");
+    assertThat(readFirstItem("--tag=old")).containsExactly("1,1,0,0,null,a,b,,null");
     assertThat(readFirstItem("--table=items")).containsExactly("1,1,0,0,null,a,b,null,3,null");
   }
 

@@ -68,8 +68,10 @@ final class EraseCommand extends BaseCommand {
     LakeMatch.checkHistory(lake, client);
     SnapshotSql snapshot = SnapshotSql.load(lake, null);
     Table table = rowOptions.getTable(snapshot.getSchema());
-    columnNames.forEach(name -> RowOptions.getColumnIndex(table, name));
-    Map<Integer, List<String>> filter = rowOptions.parseFilter(table);
+    columnNames.forEach(
+        name -> RowOptions.getColumnIndex(table, name, /* allowsDroppedColumns= */ true));
+    Map<Integer, List<String>> filter =
+        rowOptions.parseFilter(table, /* allowsDroppedColumns= */ true);
     if (filter.isEmpty()) {
       throw new IllegalArgumentException("--where is required");
     }

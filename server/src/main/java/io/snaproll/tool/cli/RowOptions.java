@@ -31,14 +31,14 @@ final class RowOptions {
   }
 
   /** Returns the accepted values by column index. */
-  Map<Integer, List<String>> parseFilter(Table table) {
+  Map<Integer, List<String>> parseFilter(Table table, boolean allowsDroppedColumns) {
     Map<Integer, List<String>> filter = new TreeMap<>();
     for (String condition : conditions) {
       String[] parts = condition.split("=", 2);
       if (parts.length < 2) {
         throw new IllegalArgumentException("--where '" + condition + "' is not COLUMN=VALUE");
       }
-      int columnIndex = getColumnIndex(table, parts[0]);
+      int columnIndex = getColumnIndex(table, parts[0], allowsDroppedColumns);
       filter
           .computeIfAbsent(columnIndex, _ -> new ArrayList<>())
           .add(RowValidator.removePadding(table, columnIndex, parts[1]));
@@ -46,11 +46,16 @@ final class RowOptions {
     return filter;
   }
 
-  static int getColumnIndex(Table table, String name) {
+  /** A name selects a dropped column only if no present one has it. */
+  static int getColumnIndex(Table table, String name, boolean allowsDroppedColumns) {
     int index = table.findColumnIndex(name);
-    if (index < 0) {
+    if (index >= 0) {
+      return index;
+    }
+    List<Integer> droppedIndexes = table.listIndexesEverNamed(name);
+    if (!allowsDroppedColumns || droppedIndexes.isEmpty()) {
       throw new IllegalArgumentException("table %s has no column '%s'".formatted(table, name));
     }
-    return index;
+    return droppedIndexes.getLast();
   }
 }

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Searches the events of one table up to a snapshot in DuckDB. It scans the files in batches, so
@@ -167,7 +168,7 @@ public final class RowHistory {
         "CREATE OR REPLACE VIEW _events AS SELECT %s, _deleted, CAST(_commit AS BIGINT) AS _commit, CAST(_row AS BIGINT) AS _row FROM (%s)"
             .formatted(
                 joinList(
-                    listColumnIndexes(),
+                    IntStream.range(0, table.columns().size()).boxed().toList(),
                     i ->
                         "CAST(%1$s AS %2$s) AS %1$s"
                             .formatted(TableSql.formatAlias(i), getColumn(i).type())),
