@@ -351,13 +351,18 @@ final class SchemaEndpoints {
                 Ascii.toLowerCase(measure.rule().name())));
   }
 
-  /** A view that failed is dropped, but is listed until another one takes its name. */
+  /**
+   * A view that failed is dropped, but is listed until another one takes its name. A replacement
+   * that failed is listed only with its view.
+   */
   private static List<ViewBody> describeViews(SchemaCatalog.Versions versions) {
     Schema schema = versions.getLatest();
     Map<Integer, Backfill> backfills = versions.history().backfills();
     Map<String, ViewBody> viewsByName = new TreeMap<>();
     for (Backfill last : findLastBackfills(versions).values()) {
-      if (last.failure() != null) {
+      if (last.failure() != null
+          && (schema.findView(last.viewName()).isPresent()
+              || !versions.schemas().get(last.schemaVersion()).isReplacement(last.viewId()))) {
         viewsByName.put(last.viewName(), describeView(last.viewName(), last, null, false, null));
       }
     }
