@@ -99,13 +99,29 @@ public final class ChangeWriter {
    */
   public void appendViewError(View view, ViewError error, long weight) {
     seriesKey.clear();
+    appendCount(view, 0, error.id(), weight);
+  }
+
+  /** Like {@link #appendViewError}, for {@link ViewError#RANK_LIMIT_OF_SHARD_VALUE}. */
+  public void appendShardValueError(View view, DimensionValue shardValue, long weight) {
+    appendViewError(view, ViewError.RANK_LIMIT_OF_SHARD_VALUE, weight);
+    for (int i = 0; i < view.storedDimensions().size(); i++) {
+      if (i != view.timeDimensionIndex()) {
+        (i == view.shardDimensionIndex() ? shardValue : DimensionValue.NULL).write(seriesKey);
+      }
+    }
+    appendCount(
+        view, shardValue.computeShardId(shardCount), Changes.FAILED_SHARD_VALUE_TIME, weight);
+  }
+
+  private void appendCount(View view, int shardId, long time, long weight) {
     int header = (view.id() << Changes.FLAG_BITS) | Changes.HAS_TIME_FLAG;
     long[] addends = new long[view.accumulatorCount()];
     addends[0] = weight;
-    int hash = (int) HashCommon.mix(pack(view.id(), error.id()));
-    int slotIndex = findSlotIndex(hash, view.id(), error.id());
+    int hash = hashGroup(view.id(), time);
+    int slotIndex = findSlotIndex(hash, view.id(), time);
     if (slots[slotIndex] == 0 || !tryAdd((int) slots[slotIndex], header, addends)) {
-      putEntry(slotIndex, addEntry(pack(header, 0), hash, error.id(), addends));
+      putEntry(slotIndex, addEntry(pack(header, shardId), hash, time, addends));
     }
   }
 

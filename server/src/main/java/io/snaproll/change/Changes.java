@@ -34,6 +34,12 @@ public final class Changes {
   /** Stands for a NULL time, and for the time of a view without one. It sorts last. */
   public static final long NULL_TIME = Long.MAX_VALUE;
 
+  /**
+   * Precedes every real time. The row count of a group at this time, whose other dimensions are
+   * NULL, counts the {@link ViewError#RANK_LIMIT_OF_SHARD_VALUE} of its shard value.
+   */
+  public static final long FAILED_SHARD_VALUE_TIME = Long.MIN_VALUE / 2 + 64;
+
   static final int RETRACTION_FLAG = 1;
   static final int HAS_TIME_FLAG = 2;
   static final int FLAG_BITS = 2;

@@ -1,5 +1,6 @@
 package io.snaproll.dataflow;
 
+import io.snaproll.change.DimensionValue;
 import io.snaproll.change.ViewError;
 import io.snaproll.schema.Contribution;
 import io.snaproll.schema.Projection;
@@ -14,6 +15,9 @@ public interface OperatorOutput {
   long append(View view, Projection projection, Contribution contribution, long weight);
 
   void appendViewError(View view, ViewError error, long weight);
+
+  /** Counts a {@link ViewError#RANK_LIMIT_OF_SHARD_VALUE}. */
+  void appendShardValueError(View view, DimensionValue shardValue, long weight);
 
   void recordInput(int sizeBytes);
 

@@ -1,12 +1,19 @@
 package io.snaproll.dataflow;
 
+import static java.util.Objects.requireNonNull;
+
+import io.snaproll.change.DimensionValue;
 import io.snaproll.change.EncodedRow;
 import io.snaproll.change.ViewError;
 import io.snaproll.dataflow.KeyChanges.Delta;
+import io.snaproll.schema.BoundOperator;
+import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.View;
 import io.snaproll.schema.ViewPlan;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,12 +149,14 @@ final class RankOperator {
 
   private final ViewPlan.Rank plan;
   private final OperatorRows rows;
+  private final Map<View, BoundOperator> operatorsByView;
   private final RowDecoder decoder;
   private final int rankColumnIndex;
   private int keyIndex;
   private @Nullable KeyScan scan;
 
-  RankOperator(ViewPlan.Rank plan, OperatorRows rows) {
+  RankOperator(ViewPlan.Rank plan, OperatorRows rows, Map<View, BoundOperator> operatorsByView) {
+    this.operatorsByView = operatorsByView;
     this.plan = plan;
     this.rows = rows;
     decoder = rows.createDecoder(0);
@@ -194,11 +203,33 @@ final class RankOperator {
   private void finishKey(KeyScan key, OperatorOutput output) {
     if (key.before.exceedsLimit != key.after.exceedsLimit) {
       long weight = key.after.exceedsLimit ? 1 : -1;
-      rows.views.forEach(view -> output.appendViewError(view, ViewError.RANK_LIMIT, weight));
+      operatorsByView.forEach(
+          (view, operator) -> {
+            if (operator.shardKeyIndex() < 0) {
+              output.appendViewError(view, ViewError.RANK_LIMIT, weight);
+            } else {
+              output.appendShardValueError(view, decodeKey(key, operator.shardKeyIndex()), weight);
+            }
+          });
     }
     key.tree.releaseLargeRoot();
     scan = null;
     keyIndex++;
+  }
+
+  /**
+   * Returns a key column that a flow reads. It decodes into the open row, which it does not keep.
+   */
+  private DimensionValue decodeKey(KeyScan key, int columnIndex) {
+    int rowIndex = rows.openRow();
+    RowBatch batch = rows.getRows();
+    decoder.decodeRow(key.tree.rootKey, requireNonNull(key.row), batch, rowIndex);
+    if (batch.isNull(columnIndex, rowIndex)) {
+      return DimensionValue.NULL;
+    }
+    return rows.operator.inputs().getFirst().fields().get(columnIndex).type().isVarchar()
+        ? DimensionValue.ofText(batch.getBytes(columnIndex, rowIndex))
+        : DimensionValue.ofNumber(batch.getLong(columnIndex, rowIndex));
   }
 
   private boolean isPeer(@Nullable EncodedRow peer, EncodedRow row) {

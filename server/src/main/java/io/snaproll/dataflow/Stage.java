@@ -182,7 +182,7 @@ public final class Stage {
     if (operator.source() instanceof ViewPlan.Join join) {
       addJoin(join, rows, first, getUpdater(operator.inputs().getLast()));
     } else if (operator.source() instanceof ViewPlan.Rank rank) {
-      first.addRank(new RankOperator(rank, rows));
+      first.addRank(new RankOperator(rank, rows, operatorsByView));
     } else {
       first.addUnaryOperator(rows);
     }

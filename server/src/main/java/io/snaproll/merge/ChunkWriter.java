@@ -1,6 +1,7 @@
 package io.snaproll.merge;
 
 import io.snaproll.change.ChangeWriter;
+import io.snaproll.change.DimensionValue;
 import io.snaproll.change.RowChangeWriter;
 import io.snaproll.change.ViewError;
 import io.snaproll.dataflow.OperatorOutput;
@@ -104,6 +105,13 @@ final class ChunkWriter implements OperatorOutput {
   public void appendViewError(View view, ViewError error, long weight) {
     recordInput(TYPICAL_CHANGE_BYTES);
     changes.appendViewError(view, error, weight);
+    finishFullChunk();
+  }
+
+  @Override
+  public void appendShardValueError(View view, DimensionValue shardValue, long weight) {
+    recordInput(TYPICAL_CHANGE_BYTES);
+    changes.appendShardValueError(view, shardValue, weight);
     finishFullChunk();
   }
 

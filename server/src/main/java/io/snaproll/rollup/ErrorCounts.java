@@ -25,14 +25,16 @@ import org.jspecify.annotations.Nullable;
  * of its first page. Only a read of a table with failed rows looks for them in its cells.
  *
  * @param failedRowCount the sum of the cells' {@link View#errorCountIndex} accumulators
+ * @param failedShardValueCount of {@link ViewError#RANK_LIMIT_OF_SHARD_VALUE}, in all shards
  */
 record ErrorCounts(
     long failedRowCount,
     long overflowCount,
     long joinBudgetCount,
     long restatingCount,
-    long rankLimitCount) {
-  static final ErrorCounts NONE = new ErrorCounts(0, 0, 0, 0, 0);
+    long rankLimitCount,
+    long failedShardValueCount) {
+  static final ErrorCounts NONE = new ErrorCounts(0, 0, 0, 0, 0, 0);
 
   /** The reserved time of {@link #failedRowCount}; those of the {@link ViewError}s follow it. */
   static final long FAILED_ROWS_TIME = 2 * TimeRanges.MIN_TIME;
@@ -84,15 +86,17 @@ record ErrorCounts(
         counts.get(computeReservedTime(ViewError.OVERFLOW.id())),
         counts.get(computeReservedTime(ViewError.JOIN_BUDGET.id())),
         counts.get(computeReservedTime(ViewError.RESTATING.id())),
-        counts.get(computeReservedTime(ViewError.RANK_LIMIT.id())));
+        counts.get(computeReservedTime(ViewError.RANK_LIMIT.id())),
+        counts.get(computeReservedTime(ViewError.RANK_LIMIT_OF_SHARD_VALUE.id())));
   }
 
   /**
-   * Returns if the view has no view-wide error.
+   * Returns if the view has no view-wide error, and {@code filter} admits no failed shard value.
    *
    * @throws RequestException VIEW_FAILED, VIEW_RESTATING or VIEW_OVERFLOW
    */
-  void checkView(View view, long snapshotId) {
+  void checkView(Shard shard, SeriesFilter filter, long snapshotId) {
+    View view = filter.view();
     if (joinBudgetCount != 0) {
       throw new RequestException(
           ErrorCode.VIEW_FAILED,
@@ -108,7 +112,8 @@ record ErrorCounts(
                   + " and the rows that join it are being recomputed; read a later snapshot")
               .formatted(view.name(), snapshotId));
     }
-    if (rankLimitCount != 0) {
+    if (rankLimitCount != 0
+        || (failedShardValueCount != 0 && admitsFailedShardValue(shard, filter, snapshotId))) {
       throw new RequestException(
           ErrorCode.VIEW_OVERFLOW,
           ("view=%s has no exact value at snapshot=%d: a partition of a window function has over %d"
@@ -125,6 +130,27 @@ record ErrorCounts(
                   + " row")
               .formatted(view.name(), snapshotId));
     }
+  }
+
+  /** Selects the counts of the shard values that {@code filter} admits; null if it admits all. */
+  static @Nullable SeriesFilter findShardValueFilter(SeriesFilter filter) {
+    int dimension = filter.view().shardDimensionIndex();
+    if (filter.filters()[dimension] == null || filter.totals()) {
+      return null;
+    }
+    @Nullable DimensionFilter[] filters = new DimensionFilter[filter.filters().length];
+    filters[dimension] = filter.filters()[dimension];
+    return new SeriesFilter(filter.view(), false, filters, TimeRanges.RESERVED);
+  }
+
+  private static boolean admitsFailedShardValue(Shard shard, SeriesFilter filter, long snapshotId) {
+    SeriesFilter counts = findShardValueFilter(filter);
+    if (counts == null) {
+      return true;
+    }
+    TableReader reader = shard.openReader(filter.view(), false, counts.timeRanges(), snapshotId);
+    return sumByTime(reader, reader.selectSeries(counts), 0).get(Changes.FAILED_SHARD_VALUE_TIME)
+        != 0;
   }
 
   /**

@@ -302,6 +302,12 @@ public final class Shard {
     if (filter.view().errorCountIndex() >= 0) {
       loadSelectedPages(
           ErrorCounts.createFilter(TableLayout.of(filter.view(), filter.totals())), snapshotId);
+      SeriesFilter shardValues = ErrorCounts.findShardValueFilter(filter);
+      TableReader reader =
+          openReader(filter.view(), filter.totals(), TimeRanges.RESERVED, snapshotId);
+      if (shardValues != null && ErrorCounts.read(this, reader).failedShardValueCount() != 0) {
+        loadSelectedPages(shardValues, snapshotId);
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.snaproll.change.ChangeReader;
+import io.snaproll.change.Changes;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
@@ -235,14 +236,14 @@ public final class SliceSet {
 
   private void addChange(ChangeReader change, ByteReader keyReader, RecordLayout layout) {
     int keyLength = change.readSeriesKey();
-    if (keyLength == 0) {
+    int keyStart = change.seriesKeyOffset();
+    long time = change.readTime();
+    if (keyLength == 0 || time == Changes.FAILED_SHARD_VALUE_TIME) {
       listSlices().stream()
           .filter(slice -> slice.getKey().viewId() == change.viewId())
           .forEach(this::removeSlice);
       return;
     }
-    int keyStart = change.seriesKeyOffset();
-    long time = change.readTime();
     change.readAddends(layout.addends());
     int sign = change.isRetraction() ? -1 : 1;
     keyReader.seek(keyStart);

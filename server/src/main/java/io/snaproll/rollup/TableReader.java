@@ -48,7 +48,7 @@ public abstract sealed class TableReader permits HeapReader, LayeredReader {
           shards[i].openReader(filter.view(), filter.totals(), filter.timeRanges(), snapshotId);
       readers[i].prefetchedBits = bits;
       ErrorCounts errors = ErrorCounts.read(shards[i], readers[i]);
-      errors.checkView(filter.view(), snapshotId);
+      errors.checkView(shards[i], filter, snapshotId);
       readers[i].hasFailedRows = errors.failedRowCount() != 0;
     }
     return readers;

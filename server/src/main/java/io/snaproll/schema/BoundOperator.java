@@ -9,13 +9,15 @@ import java.util.List;
  * @param inputs the left and the right side of a join, or else one arrangement
  * @param rows the shape of the rows that {@code condition} and {@code flows} read
  * @param condition has the rest of a join's ON as its filter; otherwise it accepts every row
+ * @param shardKeyIndex for a rank, the key column of {@link RankLineage#findShardKeyIndex}; else -1
  */
 public record BoundOperator(
     ViewPlan.Source source,
     List<Arrangement> inputs,
     Table rows,
     Projection condition,
-    List<Projection> flows) {
+    List<Projection> flows,
+    int shardKeyIndex) {
   public int stage() {
     return inputs.getFirst().stage();
   }

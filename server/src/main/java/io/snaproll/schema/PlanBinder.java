@@ -32,6 +32,7 @@ final class PlanBinder {
   /** The rows of a source. {@code operator} is null for a scan. */
   private record Rows(Table table, Scope scope, @Nullable BoundOperator operator) {}
 
+  private final ViewPlan plan;
   private final List<Table> tables;
   private final ZoneResolver zones;
   private final int ddlVersion;
@@ -43,14 +44,14 @@ final class PlanBinder {
   private int textShareCount;
 
   /** {@code tables} includes those that the plan scans. */
-  PlanBinder(List<Table> tables, ZoneResolver zones, int ddlVersion) {
+  PlanBinder(ViewPlan plan, List<Table> tables, ZoneResolver zones, int ddlVersion) {
+    this.plan = plan;
     this.tables = tables;
     this.zones = zones;
     this.ddlVersion = ddlVersion;
   }
 
-  View bindView(
-      int id, String name, ViewPlan plan, String sql, Supplier<ViewDeclaration> declaration) {
+  View bindView(int id, String name, String sql, Supplier<ViewDeclaration> declaration) {
     plan.arrangements().forEach(this::bindArrangement);
     ViewPlan.Output output = plan.output();
     Projection firstFlow = bindFlows(output.flows(), output.dimensions(), null);
@@ -82,30 +83,30 @@ final class PlanBinder {
     return new View(id, name, query, layout, true);
   }
 
-  private void bindArrangement(ViewPlan.Arrangement plan) {
-    int addendCount = plan.flows().getFirst().addends().size();
+  private void bindArrangement(ViewPlan.Arrangement stored) {
+    int addendCount = stored.flows().getFirst().addends().size();
     checkArgument(
-        plan.isGrouped() || (addendCount == 0 && plan.measures().isEmpty()),
+        stored.isGrouped() || (addendCount == 0 && stored.measures().isEmpty()),
         "the plain arrangement id=%s has addends or measures",
-        plan.id());
+        stored.id());
     Arrangement arrangement =
         new Arrangement(
-            plan.id(),
-            plan.stage(),
-            plan.keyColumnCount(),
-            plan.sortOrders(),
-            toColumns(plan.fields()),
-            plan.isGrouped(),
-            plan.measures(),
-            plan.isGrouped() ? addendCount + 2 : 1,
-            plan.distribution());
-    var _ = bindFlows(plan.flows(), plan.fields(), arrangement);
-    List<Field> columns = new ArrayList<>(plan.fields());
-    for (Measure measure : plan.measures()) {
+            stored.id(),
+            stored.stage(),
+            stored.keyColumnCount(),
+            stored.sortOrders(),
+            toColumns(stored.fields()),
+            stored.isGrouped(),
+            stored.measures(),
+            stored.isGrouped() ? addendCount + 2 : 1,
+            stored.distribution());
+    var _ = bindFlows(stored.flows(), stored.fields(), arrangement);
+    List<Field> columns = new ArrayList<>(stored.fields());
+    for (Measure measure : stored.measures()) {
       boolean isNullable = measure.nonNullCountIndex() >= 0;
       columns.add(new Field(measure.name(), measure.type(), isNullable, TextType.TEXT, 1));
     }
-    inputsById.put(plan.id(), new Input(arrangement, columns));
+    inputsById.put(stored.id(), new Input(arrangement, columns));
   }
 
   /** Returns the first flow. A null {@code target} stands for the shards. */
@@ -261,7 +262,11 @@ final class PlanBinder {
             inputs.stream().map(Input::arrangement).toList(),
             rows.table(),
             bindFlow(rows, filter, List.of(), null, 0),
-            new ArrayList<>()));
+            new ArrayList<>(),
+            source instanceof ViewPlan.Rank rank
+                ? RankLineage.findShardKeyIndex(
+                    plan, rank, inputs.getFirst().arrangement().keyColumnCount())
+                : -1));
   }
 
   private Input getInput(int id) {

@@ -186,7 +186,8 @@ public record ViewPlan(int version, List<Arrangement> arrangements, Output outpu
    * maxRank}, with that rank as one more column.
    *
    * @param maxRowCount a key with more such rows gives only the first ones, and is an error of
-   *     every view that has the operator
+   *     every view that has the operator, or of the shard value to which {@link RankLineage}
+   *     confines it
    */
   public record Rank(int arrangementId, RankFunction function, long maxRank, long maxRowCount)
       implements Source {

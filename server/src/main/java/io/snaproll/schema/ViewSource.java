@@ -65,8 +65,8 @@ record ViewSource(
     }
     return plan == null
         ? parse(this::compileSums).createView(viewId, name, declaration, validatedCheck)
-        : new PlanBinder(inputs.tables(), zones, ddlVersion)
-            .bindView(viewId, name, plan, parse(ViewStatement.Header::parse).sql(), declaration);
+        : new PlanBinder(plan, inputs.tables(), zones, ddlVersion)
+            .bindView(viewId, name, parse(ViewStatement.Header::parse).sql(), declaration);
   }
 
   private ViewCompiler compileSums(DdlReader reader) {

@@ -3,6 +3,8 @@ package io.snaproll.dataflow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
+import io.snaproll.change.DimensionValue;
 import io.snaproll.change.RowChangeWriter;
 import io.snaproll.change.ViewError;
 import io.snaproll.dataflow.PlanModel.Special;
@@ -87,7 +89,9 @@ final class DataflowRunner implements OperatorOutput, RestatementSchedule {
   PlanModel.Result getResult(int viewId) {
     return new PlanModel.Result(
         cellsByViewId.getOrDefault(viewId, Map.of()),
-        countErrors(viewId, ViewError.OVERFLOW) + countErrors(viewId, ViewError.RANK_LIMIT));
+        countErrors(viewId, ViewError.OVERFLOW)
+            + countErrors(viewId, ViewError.RANK_LIMIT)
+            + countErrors(viewId, ViewError.RANK_LIMIT_OF_SHARD_VALUE));
   }
 
   long countErrors(int viewId, ViewError error) {
@@ -177,6 +181,30 @@ final class DataflowRunner implements OperatorOutput, RestatementSchedule {
   public void appendViewError(View view, ViewError error, long weight) {
     calls.add(view.name() + error + weight);
     errorCounts.merge(List.of(view.id(), error), weight, Long::sum);
+  }
+
+  @Override
+  public void appendShardValueError(View view, DimensionValue shardValue, long weight) {
+    calls.add(view.name() + shardValue.hashCode());
+    appendViewError(view, ViewError.RANK_LIMIT_OF_SHARD_VALUE, weight);
+    errorCounts.merge(List.of(view.id(), shardValue), weight, Long::sum);
+  }
+
+  /** Returns the cells whose shard value, their first dimension, has no error. */
+  Map<List<Object>, List<BigInteger>> filterReadableCells(int viewId, PlanModel.Result result) {
+    return Maps.filterKeys(
+        result.cells(),
+        key ->
+            errorCounts.getOrDefault(
+                    List.of(
+                        viewId,
+                        switch (key.getFirst()) {
+                          case Long number -> DimensionValue.ofNumber(number);
+                          case String text -> DimensionValue.ofText(text.getBytes(UTF_8));
+                          default -> DimensionValue.NULL;
+                        }),
+                    0L)
+                == 0);
   }
 
   @Override

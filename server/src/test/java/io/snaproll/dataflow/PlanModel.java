@@ -46,14 +46,22 @@ final class PlanModel {
   private final Map<Integer, Arrangement> arrangementsById = new HashMap<>();
   private final Map<Integer, Map<List<Object>, Long>> rowsByArrangementId = new HashMap<>();
   private final Map<Source, Map<List<Object>, Long>> rowsBySource = new HashMap<>();
+  private final boolean limitsRanks;
   private long viewErrorCount;
 
-  private PlanModel(List<Collection<List<Object>>> tables) {
+  private PlanModel(List<Collection<List<Object>>> tables, boolean limitsRanks) {
+    this.limitsRanks = limitsRanks;
     this.tables = tables;
   }
 
   static Result computeView(ViewPlan plan, List<Collection<List<Object>>> tables) {
-    PlanModel model = new PlanModel(tables);
+    return computeView(plan, tables, true);
+  }
+
+  /** Without {@code limitsRanks}, a partition has any number of ranked rows, as in SQL. */
+  static Result computeView(
+      ViewPlan plan, List<Collection<List<Object>>> tables, boolean limitsRanks) {
+    PlanModel model = new PlanModel(tables, limitsRanks);
     plan.arrangements().forEach(model::computeArrangement);
     Map<List<Object>, List<BigInteger>> cells = new HashMap<>();
     plan.output().flows().forEach(flow -> model.addFlow(flow, true, flow.columns().size(), cells));
@@ -197,7 +205,7 @@ final class PlanModel {
               case RANK -> isPeer ? value : i + 1;
               case DENSE_RANK -> isPeer ? value : value + 1;
             };
-        if (value <= rank.maxRank() && i < rank.maxRowCount()) {
+        if (value <= rank.maxRank() && (i < rank.maxRowCount() || !limitsRanks)) {
           rows.merge(concatenate(partition.get(i), List.of(value)), 1L, Long::sum);
         }
         viewErrorCount += value <= rank.maxRank() && i == rank.maxRowCount() ? 1 : 0;

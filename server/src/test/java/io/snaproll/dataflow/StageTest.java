@@ -103,6 +103,12 @@ class StageTest {
           assertThat(runner.getResult(viewId))
               .as("snapshot=%d view=%d", snapshot, viewId)
               .isEqualTo(PlanModel.computeView(plans[viewId], rows));
+          if (runner.countErrors(viewId, ViewError.RANK_LIMIT) == 0
+              && runner.countErrors(viewId, ViewError.RANK_LIMIT_OF_SHARD_VALUE) != 0) {
+            PlanModel.Result unlimited = PlanModel.computeView(plans[viewId], rows, false);
+            assertThat(runner.filterReadableCells(viewId, runner.getResult(viewId)))
+                .isEqualTo(runner.filterReadableCells(viewId, unlimited));
+          }
         }
         assertThat(reordered.getResult(viewId)).isEqualTo(runner.getResult(viewId));
       }

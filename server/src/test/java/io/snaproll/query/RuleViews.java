@@ -13,6 +13,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import io.snaproll.change.ChangeWriter;
+import io.snaproll.change.DimensionValue;
 import io.snaproll.change.ViewError;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.Contribution;
@@ -46,6 +47,9 @@ public final class RuleViews {
 
   public static final long VIEW_OVERFLOW_AMOUNT = 7_000_002;
   public static final long JOIN_BUDGET_AMOUNT = 7_000_003;
+
+  /** A row with this amount fails its shard value. */
+  public static final long RANK_LIMIT_AMOUNT = 7_000_004;
 
   private static final String TABLE_DDL =
       """
@@ -105,6 +109,7 @@ public final class RuleViews {
 
   private final RollupFixture fixture;
   private Multiset<Term> terms = HashMultiset.create();
+  private List<Object[]> rankLimitRows = List.of();
   private long overflowCount;
   private long joinBudgetCount;
 
@@ -231,7 +236,13 @@ public final class RuleViews {
     long newOverflowCount =
         rows.stream().filter(row -> hasAmount(row, VIEW_OVERFLOW_AMOUNT)).count();
     long newBudgetCount = rows.stream().filter(row -> hasAmount(row, JOIN_BUDGET_AMOUNT)).count();
+    List<Object[]> newRankLimitRows =
+        rows.stream().filter(row -> hasAmount(row, RANK_LIMIT_AMOUNT)).toList();
     for (View view : fixture.schema.views()) {
+      rankLimitRows.forEach(
+          row -> writer.appendShardValueError(view, getShardValue(view, row), -1));
+      newRankLimitRows.forEach(
+          row -> writer.appendShardValueError(view, getShardValue(view, row), 1));
       addTerms(view, rows, newTerms);
       writer.appendViewError(view, ViewError.OVERFLOW, newOverflowCount - overflowCount);
       writer.appendViewError(view, ViewError.JOIN_BUDGET, newBudgetCount - joinBudgetCount);
@@ -239,9 +250,20 @@ public final class RuleViews {
     Multisets.difference(terms, newTerms).forEach(term -> appendTerm(term, true, writer));
     Multisets.difference(newTerms, terms).forEach(term -> appendTerm(term, false, writer));
     terms = newTerms;
+    rankLimitRows = newRankLimitRows;
     overflowCount = newOverflowCount;
     joinBudgetCount = newBudgetCount;
     return writer.finish();
+  }
+
+  private DimensionValue getShardValue(View view, Object[] row) {
+    Contribution cell = fixture.evaluateRow(view, row);
+    if (cell.isNull(0)) {
+      return DimensionValue.NULL;
+    }
+    return cell.isVarchar(0)
+        ? DimensionValue.ofText(cell.getBytes(0))
+        : DimensionValue.ofNumber(cell.getLong(0));
   }
 
   private void appendTerm(Term term, boolean isRetraction, ChangeWriter writer) {

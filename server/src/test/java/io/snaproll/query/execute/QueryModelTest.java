@@ -219,9 +219,14 @@ final class QueryModelTest {
         List.of(
             RuleViews.CELL_ERROR_AMOUNT,
             RuleViews.VIEW_OVERFLOW_AMOUNT,
-            RuleViews.JOIN_BUDGET_AMOUNT)) {
+            RuleViews.JOIN_BUDGET_AMOUNT,
+            RuleViews.RANK_LIMIT_AMOUNT)) {
       liveRows.removeIf(row -> RuleViews.hasAmount(row, amount) && random.nextInt(3) > 0);
-      if (drawsErrors && random.nextInt(amount == RuleViews.CELL_ERROR_AMOUNT ? 2 : 16) == 0) {
+      int interval =
+          amount == RuleViews.CELL_ERROR_AMOUNT
+              ? 2
+              : amount == RuleViews.RANK_LIMIT_AMOUNT ? 4 : 16;
+      if (drawsErrors && random.nextInt(interval) == 0) {
         Object[] row =
             liveRows.isEmpty() ? drawRow() : liveRows.get(random.nextInt(liveRows.size())).clone();
         row[4] = amount;

@@ -50,6 +50,7 @@ final class RollupModel {
   private final List<Integer> mergedDimensions = new ArrayList<>();
   private final List<Integer> listedDimensions = new ArrayList<>();
   private Predicate<Fact> filter;
+  private Predicate<Fact> firstDimensionFilter = _ -> true;
   private Comparator<List<Object>> order = (_, _) -> 0;
   private int limit = Integer.MAX_VALUE;
 
@@ -64,6 +65,7 @@ final class RollupModel {
     for (int i = 0; i < view.dimensions().size(); i++) {
       boolean singleValue =
           narrow ? drawNarrowFilter(i, samples) : drawFilter(i, samples, random.nextInt(8));
+      firstDimensionFilter = i == 0 ? filter : firstDimensionFilter;
       if (random.nextBoolean()
           || (narrow && random.nextBoolean())
           || (i == view.unitDimensionIndex() && !singleValue)) {
@@ -128,6 +130,8 @@ final class RollupModel {
             .anyMatch(
                 fact ->
                     RuleViews.hasAmount(fact.row, RuleViews.VIEW_OVERFLOW_AMOUNT)
+                        || (RuleViews.hasAmount(fact.row, RuleViews.RANK_LIMIT_AMOUNT)
+                            && firstDimensionFilter.test(fact))
                         || (RuleViews.hasAmount(fact.row, RuleViews.CELL_ERROR_AMOUNT)
                             && filter.test(fact)))
         ? ErrorCode.VIEW_OVERFLOW
