@@ -154,48 +154,33 @@ final class ViewPlanner {
   }
 
   private List<Branch> planRows() {
-    Relation base = select.base();
+    AverageParts averages = new AverageParts(select, planner.terms);
+    FlatSelect rows = averages.getSelect();
     List<Expression> values = new ArrayList<>();
-    outputs.dimensionIndexes().forEach(index -> values.add(select.values().get(index)));
+    outputs.dimensionIndexes().forEach(index -> values.add(rows.values().get(index)));
     if (values.isEmpty()) {
       values.add(CONSTANT_KEY.expression());
     }
-    List<Aggregate> aggregates =
-        new ArrayList<>(base instanceof Relation.Group group ? group.aggregates() : List.of());
     List<Expression> addends = new ArrayList<>();
     for (int index : outputs.measureIndexes()) {
-      addRowMeasure(index, aggregates, addends);
+      Expression value = rows.values().get(index);
+      addRowMeasure(index, value, averages.findParts(value), addends);
     }
     values.addAll(addends);
-    if (!(base instanceof Relation.Group group)) {
+    if (!(rows.base() instanceof Relation.Group group) || !group.keys().isEmpty()) {
       requireDimension();
-      return planner.planRows(base, select.filters(), values);
-    }
-    Relation.Group extended = new Relation.Group(group.input(), group.keys(), aggregates);
-    if (!group.keys().isEmpty()) {
-      requireDimension();
-      return planner.planRows(extended, select.filters(), values);
+      return planner.planRows(rows.base(), rows.filters(), values);
     }
     requireEmptyRow(group);
     return planner.planRows(
-        JoinChain.addConstantKey(extended, CONSTANT_KEY),
+        JoinChain.addConstantKey(group, CONSTANT_KEY),
         List.of(),
         values.stream().map(value -> Expressions.shiftSlots(value, 1)).toList());
   }
 
-  /** An average of the base's groups needs their sum and count, which it adds to the aggregates. */
-  private void addRowMeasure(int index, List<Aggregate> aggregates, List<Expression> addends) {
-    Expression value = select.values().get(index);
-    int keyCount = select.base() instanceof Relation.Group group ? group.keys().size() : 0;
-    if (value instanceof Slot(int slot)
-        && !aggregates.isEmpty()
-        && aggregates.get(slot - keyCount).function() == Aggregate.Function.AVG) {
-      Term argument = aggregates.get(slot - keyCount).argument();
-      for (Aggregate.Function function :
-          List.of(Aggregate.Function.SUM, Aggregate.Function.COUNT)) {
-        addends.add(new Slot(keyCount + aggregates.size()));
-        aggregates.add(planner.terms.createAggregate(function, argument, keyCount == 0, ""));
-      }
+  private void addRowMeasure(int index, Expression value, List<Expression> averageParts, List<Expression> addends) {
+    if (!averageParts.isEmpty()) {
+      addends.addAll(averageParts);
       addMeasure(Measure.Rule.AVERAGE, addends.size() - 1, addends.size());
       return;
     }

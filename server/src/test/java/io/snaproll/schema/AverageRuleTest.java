@@ -2,7 +2,6 @@ package io.snaproll.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.snaproll.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** A coarser query can combine an average only if the view stores its sum and count. */
@@ -13,7 +12,6 @@ class AverageRuleTest {
   }
 
   @Test
-  @ExpectedFailure("expected: AVERAGE")
   void combinesTheGroupsThatPassHavingWithASubquery() {
     assertThat(findRule("COUNT(*) > (SELECT MIN(x) FROM t)")).isEqualTo(Measure.Rule.AVERAGE);
   }
