@@ -54,7 +54,10 @@ final class AverageParts {
     }
     TermCompiler.Row row = terms.openRow(Expressions.concat(left.fields(), join.right().fields()));
     return new Relation.Join(
-        join.type(), left, join.right(), row.compileCondition(shiftSlots(join.condition().expression())));
+        join.type(),
+        left,
+        join.right(),
+        row.compileCondition(shiftSlots(join.condition().expression())));
   }
 
   private Relation extendGroup(Relation.Group group) {
@@ -65,8 +68,10 @@ final class AverageParts {
       Aggregate average = aggregates.get(i);
       if (average.function() == Aggregate.Function.AVG) {
         int sumIndex = keyCount + aggregates.size();
-        partsByAverage.put(new Slot(keyCount + i), List.of(new Slot(sumIndex), new Slot(sumIndex + 1)));
-        for (Aggregate.Function function : List.of(Aggregate.Function.SUM, Aggregate.Function.COUNT)) {
+        partsByAverage.put(
+            new Slot(keyCount + i), List.of(new Slot(sumIndex), new Slot(sumIndex + 1)));
+        for (Aggregate.Function function :
+            List.of(Aggregate.Function.SUM, Aggregate.Function.COUNT)) {
           aggregates.add(terms.createAggregate(function, average.argument(), keyCount == 0, ""));
         }
       }
@@ -77,6 +82,9 @@ final class AverageParts {
   private Expression shiftSlots(Expression expression) {
     int distance = 2 * partsByAverage.size();
     return expression.replace(
-        node -> node instanceof Slot(int index) && index >= insertionIndex ? new Slot(index + distance) : null);
+        node ->
+            node instanceof Slot(int index) && index >= insertionIndex
+                ? new Slot(index + distance)
+                : null);
   }
 }

@@ -255,7 +255,7 @@ public final class DdlLimits {
             new Group(
                 switch (previousToken) {
                   case "in" -> Group.Kind.IN_LIST;
-                  case "abs", "nullif" -> Group.Kind.REPEATED_ARGUMENTS;
+                  case "abs", "ceil", "ceiling", "floor", "nullif" -> Group.Kind.REPEATED_ARGUMENTS;
                   default -> Group.Kind.PARENTHESES;
                 }));
       } else if (closesGroup(token, groups.getFirst().kind)) {

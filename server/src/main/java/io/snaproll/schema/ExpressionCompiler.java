@@ -46,6 +46,9 @@ final class ExpressionCompiler {
               Operator.MIN,
               Operator.MAX));
 
+  /** It keeps the operand's scale, where DuckDB's has three digits. */
+  private static final TypeName UNCONSTRAINED_NUMERIC = new TypeName("numeric", List.of(), false);
+
   final CharPadding padding;
   final Scope scope;
   private final ZoneResolver zones;
@@ -70,6 +73,7 @@ final class ExpressionCompiler {
             node instanceof Call call
                 && (!PORTABLE_OPERATORS.contains(call.operator())
                     || isInterval(call)
+                    || call.operands().contains(UNCONSTRAINED_NUMERIC)
                     || (call.operator() == Operator.AT_TIME_ZONE
                         && !(call.getOperand(1) instanceof StringLiteral))));
   }
@@ -188,6 +192,9 @@ final class ExpressionCompiler {
           Division.findRemainder(compileWholeNumber(first), compileWholeNumber(last), source.get());
       case ROUND -> compileRounding(call, RoundingMode.HALF_UP, source);
       case TRUNC -> compileRounding(call, RoundingMode.DOWN, source);
+      case FLOOR, CEIL, CEILING ->
+          compileIntegerBound(
+              compileNumber(first), call.operator() == Operator.FLOOR, source.get());
       case ABS -> compileAbsoluteValue(compileNumber(first), source.get());
       case CASE -> compileCase(operands, source);
       case COALESCE ->
@@ -200,6 +207,7 @@ final class ExpressionCompiler {
       }
       case CAST -> compileCast(first, (TypeName) last, source);
       case AT_TIME_ZONE -> compileZoneConversion(first, last, source);
+      case DATE -> TimeBuckets.toDate(compileTime(first));
       case DATE_TRUNC -> TimeBuckets.truncate(Literals.readString(first), compileTime(last));
       case DISTINCT_FROM -> compileDistinctness(compileValue(first), compileValue(last), source);
       default -> {
@@ -308,7 +316,7 @@ final class ExpressionCompiler {
   }
 
   /** Adds days to a date, subtracts them, or subtracts two dates. */
-  private static TypedExpression compileDays(
+  static TypedExpression compileDays(
       TypedExpression left, boolean adds, TypedExpression right, SqlFragment source) {
     boolean isDifference = isDate(left.type()) && isDate(right.type());
     TypedExpression leftDays = isDate(left.type()) ? TimeBuckets.toEpochDay(left) : left;
@@ -354,6 +362,24 @@ final class ExpressionCompiler {
         : Division.divideRounded(dividend, divisor, scale, rounding, fragment);
   }
 
+  /** Truncates, and then adds -1 or 1 if that has rounded in the other direction. */
+  private static TypedExpression compileIntegerBound(
+      TypedExpression number, boolean isFloor, SqlFragment source) {
+    TypedExpression truncated =
+        Division.divideRounded(
+            number,
+            TypedExpression.ofConstant(ColumnType.INTEGER, 1),
+            0,
+            RoundingMode.DOWN,
+            source);
+    TypedExpression step = TypedExpression.ofConstant(ColumnType.INTEGER, isFloor ? -1 : 1);
+    return Logic.choose(
+        List.of(Logic.compare(number, isFloor ? Operator.LESS : Operator.GREATER, truncated)),
+        List.of(Arithmetic.add(truncated, step, source)),
+        truncated,
+        source);
+  }
+
   private static TypedExpression compileAbsoluteValue(TypedExpression number, SqlFragment source) {
     TypedExpression zero = TypedExpression.ofConstant(ColumnType.INTEGER, 0);
     return Logic.choose(
@@ -378,6 +404,11 @@ final class ExpressionCompiler {
 
   private TypedExpression compileCast(
       Expression node, TypeName typeName, Supplier<SqlFragment> source) {
+    if (typeName.equals(UNCONSTRAINED_NUMERIC) && !(node instanceof NullLiteral)) {
+      TypedExpression number = compileNumber(node);
+      return Arithmetic.coerce(
+          number, TypeRules.createWideDecimal(number.type().scale()), source.get());
+    }
     ColumnType type =
         typeName.equals(new TypeName("timestamp", List.of(), false))
             ? ColumnType.TIMESTAMP
@@ -400,6 +431,9 @@ final class ExpressionCompiler {
     }
     if (type.isTemporal() && isDate(operand.type())) {
       return TimeBuckets.toTimestamp(operand, type);
+    }
+    if (type.equals(ColumnType.INTEGER) && operand.type().equals(ColumnType.BOOLEAN)) {
+      return Arithmetic.cast(operand, type, source.get());
     }
     boolean isNumeric = type.isNumeric() && operand.type().isNumeric();
     if (isNumeric && type.scale() >= operand.type().scale()) {

@@ -21,6 +21,7 @@ public sealed interface Formula {
     return switch (formula) {
       case Constant(ColumnType type, Object value) ->
           type.isInteger() && (value == null || value.equals(0L) || value.equals(1L));
+      case Cast(_, Formula operand) -> operand.type().equals(ColumnType.BOOLEAN);
       case Choice choice ->
           isZeroOrOne(choice.elseValue())
               && choice.values().stream().allMatch(Formula::isZeroOrOne);

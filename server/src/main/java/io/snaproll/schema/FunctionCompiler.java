@@ -53,8 +53,7 @@ final class FunctionCompiler {
       case REPLACE -> apply(Kind.REPLACE, compileText(0), compileText(1), compileText(2));
       case SPLIT_PART -> apply(Kind.SPLIT_PART, compileText(0), compileText(1), compileInteger(2));
       case EXTRACT ->
-          TimeFields.extract(
-              Literals.readString(call.getOperand(0)), compiler.compileTime(call.getOperand(1)));
+          compileExtraction(Literals.readString(call.getOperand(0)), call.getOperand(1));
       case DATE_BIN -> compileBin();
       case GREATEST, LEAST ->
           Logic.findExtreme(
@@ -75,6 +74,27 @@ final class FunctionCompiler {
     return value.type().isVarchar()
         ? value
         : StringFunctions.call(Kind.FORMAT_INTEGER, List.of(value), source);
+  }
+
+  /** A difference of timestamps is no value, but its {@code epoch} is. */
+  private TypedExpression compileExtraction(String field, Expression time) {
+    if (!(time instanceof Call difference)
+        || difference.operator() != Operator.SUBTRACT
+        || ExpressionCompiler.isInterval(difference.getOperand(1))
+        || !field.equalsIgnoreCase("epoch")) {
+      return TimeFields.extract(field, compiler.compileTime(time));
+    }
+    TypedExpression end = compiler.compileTime(difference.getOperand(0));
+    if (end.type().equals(ColumnType.DATE)) {
+      TypedExpression dayCount =
+          compiler.compileAs(difference.getOperand(1), TypeRules::fitsInteger, "an INTEGER");
+      return TimeFields.extract(
+          field, ExpressionCompiler.compileDays(end, false, dayCount, source.get()));
+    }
+    TypedExpression start =
+        compiler.compileAs(difference.getOperand(1), end.type()::equals, "a " + end.type());
+    return Arithmetic.subtract(
+        TimeFields.extract(field, end), TimeFields.extract(field, start), source.get());
   }
 
   private TypedExpression compileConcatenation() {

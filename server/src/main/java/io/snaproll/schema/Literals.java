@@ -35,10 +35,10 @@ final class Literals {
     return parse(small ? ColumnType.INTEGER : ColumnType.BIGINT, text);
   }
 
-  /** A string literal that is compared with a date or a timestamp takes that type. */
+  /** A string literal that is compared with a time takes that type, unless it is only a date. */
   static TypedExpression adaptString(TypedExpression operand, TypedExpression other) {
     return other.type().isTemporal() && operand.literal() instanceof String text
-        ? parse(other.type(), text)
+        ? parse(text.matches("\\d{4}-\\d\\d-\\d\\d") ? ColumnType.DATE : other.type(), text)
         : operand;
   }
 

@@ -47,6 +47,10 @@ final class SelectBinder {
     terms = queries.terms;
     select.outputs().forEach(this::addOutput);
     select.groups().forEach(group -> Expressions.addIfAbsent(keys, resolveGroup(group)));
+    outputs.forEach(this::addDeterminedKeys);
+    if (select.having() != null && !keys.isEmpty()) {
+      addDeterminedKeys(names.resolveNames(select.having()));
+    }
     isGrouped =
         !keys.isEmpty()
             || select.having() != null
@@ -279,6 +283,18 @@ final class SelectBinder {
       }
     }
     return names.resolveNames(group);
+  }
+
+  /** As in PostgreSQL, GROUP BY of a primary key also groups by the other columns of its table. */
+  private void addDeterminedKeys(Expression value) {
+    if (Expressions.isAggregate(value) || keys.contains(value)) {
+      return;
+    }
+    if (value instanceof Call call) {
+      call.operands().forEach(this::addDeterminedKeys);
+    } else if (Uniqueness.isDeterminedByPrimaryKey(input, value, keys)) {
+      keys.add(value);
+    }
   }
 
   /** Rewrites an expression over the input's row as one over the group's. */

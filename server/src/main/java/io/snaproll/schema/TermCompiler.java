@@ -101,8 +101,18 @@ final class TermCompiler {
       return createTerm(typed, compiler.compileValue(typed));
     }
 
-    /** Rounds a quotient that has no exact decimal value as AVG does, and returns any other. */
+    /**
+     * Rounds a quotient that has no exact decimal value as AVG does, also as a result of CASE or
+     * COALESCE.
+     */
     Expression roundQuotient(Expression value) {
+      if (value instanceof Call choice
+          && (choice.isCallOf(Operator.CASE) || choice.isCallOf(Operator.COALESCE))) {
+        return new Call(
+            choice.operator(),
+            choice.operands().stream().map(this::roundQuotient).toList(),
+            choice.getSource());
+      }
       if (!(value instanceof Call call && call.operator() == Operator.DIVIDE)) {
         return value;
       }

@@ -39,11 +39,19 @@ final class Uniqueness {
             FlatSelect.combineFilters(select, conditions));
       }
       case Relation.Group group -> {
-        List<Expression> keys =
-            FlatSelect.flatten(group.input(), List.of(), Term.listExpressions(group.keys()))
-                .values();
-        yield IntStream.range(0, keys.size())
-            .allMatch(i -> fixed.contains(new Slot(i)) || Expressions.isConstant(keys.get(i)));
+        FlatSelect keys =
+            FlatSelect.flatten(group.input(), List.of(), Term.listExpressions(group.keys()));
+        List<Expression> fixedKeys =
+            IntStream.range(0, group.keys().size())
+                .filter(i -> fixed.contains(new Slot(i)))
+                .mapToObj(keys.values()::get)
+                .toList();
+        yield keys.values().stream()
+            .allMatch(
+                key ->
+                    fixedKeys.contains(key)
+                        || Expressions.isConstant(key)
+                        || isDeterminedByPrimaryKey(keys.base(), key, fixedKeys));
       }
       case Relation.Rank rank -> isUniqueRank(rank, fixed, conditions);
       case Relation.Union union -> isUniqueUnion(union, fixed);
@@ -94,6 +102,27 @@ final class Uniqueness {
       }
     }
     return fixedMask == mask;
+  }
+
+  /**
+   * Returns whether {@code value} is a column of a joined table whose primary key is in {@code
+   * keys}.
+   */
+  static boolean isDeterminedByPrimaryKey(
+      Relation relation, Expression value, List<Expression> keys) {
+    if (!(value instanceof Slot(int columnIndex))) {
+      return false;
+    }
+    if (relation instanceof Relation.Join join) {
+      int offset = join.left().fields().size();
+      return columnIndex < offset
+          ? isDeterminedByPrimaryKey(join.left(), value, keys)
+          : isDeterminedByPrimaryKey(
+              join.right(),
+              new Slot(columnIndex - offset),
+              keys.stream().map(key -> Expressions.shiftSlots(key, -offset)).toList());
+    }
+    return relation instanceof Relation.TableRows && isUnique(relation, keys, List.of());
   }
 
   private static boolean isUniqueRank(

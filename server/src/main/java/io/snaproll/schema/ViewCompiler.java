@@ -81,7 +81,7 @@ final class ViewCompiler {
         node -> node instanceof Name name ? new Slot(compiler.scope.resolveColumn(name)) : null);
   }
 
-  /** Requires that GROUP BY lists exactly the dimensions. */
+  /** Requires that GROUP BY lists exactly the dimensions; it may omit a constant. */
   private void validateGroups() {
     List<Expression> dimensionKeys =
         outputs.dimensionNodes.stream().map(this::resolveColumns).toList();
@@ -95,7 +95,8 @@ final class ViewCompiler {
       groupKeys.add(key);
     }
     for (int i = 0; i < dimensions.size(); i++) {
-      if (!groupKeys.contains(dimensionKeys.get(i))) {
+      if (!groupKeys.contains(dimensionKeys.get(i))
+          && !Expressions.isConstant(dimensionKeys.get(i))) {
         throw new SchemaException(
             "dimension " + dimensions.get(i).name() + " is missing from GROUP BY");
       }

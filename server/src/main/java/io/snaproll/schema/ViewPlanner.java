@@ -178,7 +178,8 @@ final class ViewPlanner {
         values.stream().map(value -> Expressions.shiftSlots(value, 1)).toList());
   }
 
-  private void addRowMeasure(int index, Expression value, List<Expression> averageParts, List<Expression> addends) {
+  private void addRowMeasure(
+      int index, Expression value, List<Expression> averageParts, List<Expression> addends) {
     if (!averageParts.isEmpty()) {
       addends.addAll(averageParts);
       addMeasure(Measure.Rule.AVERAGE, addends.size() - 1, addends.size());

@@ -170,7 +170,7 @@ class SchemaDefinitionTest {
           SELECT k, SUM(v) a FROM t GROUP BY 1, 2 | GROUP BY 2
           SELECT 3 x, SUM(v) a FROM t GROUP BY 3 | outside the SELECT list
           SELECT ts::date AS ts, SUM(v) a FROM t GROUP BY ts | GROUP BY ts
-          SELECT *, SUM(v) a FROM t GROUP BY 1 | v is missing from GROUP BY
+          SELECT *, SUM(v) a FROM t GROUP BY 2 | k is missing from GROUP BY
           SELECT k, SUM(v) a FROM u GROUP BY 1 | table or view u
           SELECT k, SUM(v) a FROM t WHERE s LIKE s GROUP BY 1 | string literal
           SELECT k, SUM(v) a FROM t WHERE s = E'a' GROUP BY 1 | E'a'

@@ -34,6 +34,13 @@ class ViewExpressionTest {
           ROUND(7 / 2, 1) | 3.0
           ROUND(9223372036854775807 / 9223372036854775.807, 6) | 1000.000000
           amount / 8 | 0.6250000
+          FLOOR(-amount / 2) | -3
+          CEIL(-amount / 2) | -2
+          ROUND(7::numeric / 2, 1) | 3.5
+          (amount > 1)::int | 1
+          DATE(ts AT TIME ZONE zone) | 2027-02-01
+          ts > '2027-01-31' AND ts < '2027-02-01' | true
+          EXTRACT(epoch FROM date_trunc('day', ts) - ts) | -84600.000000
           -7 / 2 | -3
           -7 % 2 | -1
           ROUND(amount / k, 2) |

@@ -150,7 +150,7 @@ class ViewPlannerTest {
                 key: order_id, cents
                 columns: seller_id
             Groups 4, stage 2
-              inner join of 1 and 2 (many to many) where (#1 > #3)
+              inner join of 1 and 2 (many to an aggregate) where (#1 > #3)
                 key: #2, #3
             Cells
               inner join of 3 and 4
@@ -405,6 +405,27 @@ class ViewPlannerTest {
       quoteCharacter = '`',
       textBlock =
           """
+          SELECT p.product_id, upper(category), COUNT(*) FROM items JOIN products p USING (product_id) GROUP BY 1 | product_id, upper | SUM
+          SELECT o.order_id, o.cents - SUM(r.cents) m FROM refunds r JOIN orders o USING (order_id) GROUP BY 1 | order_id | NONE
+          SELECT o.order_id, MAX(fee) FROM orders o JOIN refunds USING (order_id) GROUP BY 1 HAVING SUM(fee) > o.cents | order_id | MAXIMUM
+          SELECT seller_id, 'USD' AS unit, SUM(cents) FROM orders GROUP BY 1 | seller_id, unit | SUM
+          SELECT seller_id, COALESCE(SUM(cents) / NULLIF(COUNT(email), 0), 0) m FROM orders GROUP BY 1 | seller_id | NONE
+          SELECT seller_id, CASE WHEN COUNT(email) > 0 THEN COUNT(*)::numeric / COUNT(email) END m FROM orders GROUP BY 1 | seller_id | NONE
+          SELECT seller_id, FLOOR(SUM(cents) / 100) m FROM orders GROUP BY 1 | seller_id | NONE
+          """)
+  void acceptsOutputsThatGroupByDetermines(String query, String dimensionNames, Measure.Rule rule) {
+    View view = compileView(query);
+
+    assertThat(view.dimensions()).map(Column::name).containsExactly(dimensionNames.split(", "));
+    assertThat(view.measures()).map(Measure::rule).containsExactly(rule);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
           SELECT day, SUM(cents) AS m FROM daily GROUP BY 1                                   | different units
           SELECT day, MAX(cents * 2) AS m FROM daily GROUP BY 1                               | different units
           SELECT day, SUM(c) AS m FROM (SELECT day, cents AS c FROM daily) d GROUP BY 1       | different units
@@ -424,6 +445,7 @@ class ViewPlannerTest {
           SELECT seller_id, SUM(cents) / COUNT(*) * 2 m FROM orders GROUP BY 1                | has no exact decimal value
           SELECT seller_id, MAX(cents) + 1 FROM orders GROUP BY 1                             | output 2 needs a name
           SELECT seller_id, email, MAX(cents) m FROM orders GROUP BY 1                        | email is missing from GROUP BY
+          SELECT i.order_id, product_id, COUNT(*) FROM orders o JOIN items i USING (order_id) GROUP BY 1, o.order_id | product_id is missing from GROUP BY
           SELECT seller_id, MAX(cents) m FROM orders GROUP BY 1, email                        | can have the same dimensions
           SELECT seller_id AS measures, MAX(cents) m FROM orders GROUP BY 1                   | name of a query parameter
           SELECT seller_id, MAX(cents) m FROM orders GROUP BY 1 ORDER BY 2                    | ORDER BY is not supported

@@ -80,6 +80,8 @@ class ViewFunctionTest {
       day + n; n + day; day - n; day - CAST(seen_at AS DATE); day < seen_at; day >= DATE '2027-01-02' - INTERVAL '1' DAY
       GREATEST(n, price, 0); LEAST(n, price); LEAST(day, CAST(seen_at AS DATE)); GREATEST(n)
       label IS DISTINCT FROM part; n IS NOT DISTINCT FROM price; code IS DISTINCT FROM 'a '
+      FLOOR(price); CEIL(price); CEILING(n / 8.0); FLOOR(n::numeric / 4); (n > 0)::int; (price * 0.125)::numeric
+      DATE(seen_at); seen_at >= '2027-01-01'; EXTRACT(epoch FROM seen_at - date_trunc('week', seen_at)); EXTRACT(epoch FROM day - n)
       """;
 
   @TempDir Path sparkDirectory;
