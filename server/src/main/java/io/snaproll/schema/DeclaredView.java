@@ -159,7 +159,9 @@ final class DeclaredView {
     } catch (SchemaException _) {
       return true;
     }
-    return compileView().readsColumn(tableId, columnIndex);
+    // Without the column, its name or its alias may mean another one.
+    return new ColumnReferences(tableId, columnIndex).existIn(bindDeclaration().relation())
+        || compileView().readsColumn(tableId, columnIndex);
   }
 
   View compileView() {

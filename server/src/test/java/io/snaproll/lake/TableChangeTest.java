@@ -126,6 +126,31 @@ class TableChangeTest {
     assertThat(Recompute.checkViews(log.getSchema())).isEmpty();
   }
 
+  /** Without the column, each name resolves to another one. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT a, COUNT(c) AS n FROM u AS x(a, b, c) GROUP BY 1",
+        "SELECT a, MAX(b) AS n FROM (SELECT * FROM u) x(a, b, c) WHERE c IS NOT NULL GROUP BY 1",
+        "WITH x(a, b, c) AS (SELECT * FROM u) SELECT a, AVG(b) AS m, COUNT(c) AS n FROM x GROUP BY"
+            + " 1",
+        "SELECT id FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.id = t.id AND cents IS NOT NULL)",
+        "SELECT id FROM t WHERE id NOT IN (SELECT c FROM u AS x(a, b, c))"
+      })
+  void replacesAViewThatReliesOnlyOnAColumnsNotNull(String query) {
+    log.changeSchema(
+        "CREATE TABLE u (id INT PRIMARY KEY, v INT NOT NULL, cents INT NOT NULL, fee INT NOT NULL)"
+            + " WITH (version_column = 'v'); CREATE VIEW reliant AS "
+            + query);
+    log.finishBackfills();
+    refusesByName("ALTER TABLE u DROP cents", "the views [reliant] read it");
+
+    log.changeSchema("ALTER TABLE u ALTER cents DROP NOT NULL, DROP fee");
+    log.finishBackfills();
+
+    assertThat(log.getView("reliant").readsColumn(1, 2)).isTrue();
+  }
+
   @Test
   void hidesADroppedColumnAndGivesItsNameToANewOne() throws IOException {
     log.changeSchema("ALTER TABLE t DROP COLUMN note");
