@@ -148,8 +148,17 @@ final class DeclaredView {
         && bindDeclaration().relation().streamTables().anyMatch(table -> table.id() == tableId);
   }
 
-  /** Returns whether the view reads a column, or names it and so may rely on its declaration. */
+  /**
+   * Like {@link #refersToColumn}, but also true if only its plan reads the column, for a view with
+   * which it shares an arrangement.
+   */
   boolean usesColumn(int tableId, int columnIndex) {
+    return refersToColumn(tableId, columnIndex)
+        || (readsTable(tableId) && compileView().readsColumn(tableId, columnIndex));
+  }
+
+  /** Returns whether the query, or that of a parent, relies on a column. */
+  boolean refersToColumn(int tableId, int columnIndex) {
     if (!readsTable(tableId)) {
       return false;
     }
@@ -160,8 +169,7 @@ final class DeclaredView {
       return true;
     }
     // Without the column, its name or its alias may mean another one.
-    return new ColumnReferences(tableId, columnIndex).existIn(bindDeclaration().relation())
-        || compileView().readsColumn(tableId, columnIndex);
+    return new ColumnReferences(tableId, columnIndex).existIn(bindDeclaration().relation());
   }
 
   View compileView() {

@@ -205,8 +205,12 @@ final class TableAlteration {
     int columnIndex = resolveColumn(name);
     requireValueColumn(columnIndex, "be dropped");
     requireDroppableFromRows(columnIndex, name);
-    views.dropDependants(
-        "column " + name + " of table " + table, views.listUsers(table, columnIndex), cascades);
+    List<DeclaredView> dependants =
+        views.listUsers(table, columnIndex).stream()
+            .filter(view -> view.refersToColumn(table.id(), columnIndex))
+            .toList();
+    views.dropDependants("column " + name + " of table " + table, dependants, cascades);
+    requireNullableInPlans(columnIndex, name);
     for (Check check : table.constraints().checks()) {
       if (check.constraint() != null && check.source().columnIndexes().contains(columnIndex)) {
         views.dropValidation(check.constraint().validationViewId());
@@ -231,6 +235,27 @@ final class TableAlteration {
             "column %1$s cannot be dropped, because it is NOT NULL in the current rows of table %2$s; apply ALTER TABLE %2$s ALTER %1$s DROP NOT NULL first, as a change of its own"
                 .formatted(name, table));
       }
+    }
+  }
+
+  /** A shared arrangement keeps the columns of a dropped view, and would get this one as NULL. */
+  private void requireNullableInPlans(int columnIndex, String name) {
+    List<String> viewNames =
+        views.listUsers(table, columnIndex).stream()
+            .filter(
+                view ->
+                    view.source().inputs().tables().stream()
+                        .anyMatch(
+                            planned ->
+                                planned.id() == table.id()
+                                    && !planned.columns().get(columnIndex).nullable()))
+            .map(DeclaredView::name)
+            .distinct()
+            .toList();
+    if (!viewNames.isEmpty()) {
+      throw new SchemaException(
+          "column %s cannot be dropped, because it is NOT NULL in the join state that the views %s share with a view that read it; apply REFRESH MATERIALIZED VIEW to them first, as a change of its own"
+              .formatted(name, viewNames));
     }
   }
 

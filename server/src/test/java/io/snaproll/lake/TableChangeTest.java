@@ -152,6 +152,29 @@ class TableChangeTest {
   }
 
   @Test
+  void dropOfAColumnSparesAViewThatOnlySharesAnArrangementWithItsReader() {
+    log.changeSchema(
+        """
+        CREATE TABLE u (id INT PRIMARY KEY, v INT NOT NULL, fee INT NOT NULL, tip INT, tax INT)
+          WITH (version_column = 'v');
+        CREATE VIEW fees AS SELECT note, SUM(fee) AS n FROM t JOIN u USING (id) GROUP BY 1;
+        CREATE VIEW tips AS SELECT note, SUM(tip) AS n FROM t JOIN u USING (id) GROUP BY 1;
+        CREATE VIEW taxes AS SELECT note, SUM(tax) AS n FROM t JOIN u USING (id) GROUP BY 1
+        """);
+    log.finishBackfills();
+    assertThat(log.getView("taxes").readsColumn(1, 2)).isTrue();
+    refusesByName("ALTER TABLE u DROP tip", "the views [tips] read it");
+
+    log.changeSchema("ALTER TABLE u DROP tip CASCADE");
+    refusesByName("ALTER TABLE u DROP fee CASCADE", "the views [taxes] share");
+    log.changeSchema("REFRESH MATERIALIZED VIEW taxes");
+    log.finishBackfills();
+    log.changeSchema("ALTER TABLE u DROP fee CASCADE");
+
+    assertThat(log.getSchema().views()).hasToString("[sums, best, taxes]");
+  }
+
+  @Test
   void hidesADroppedColumnAndGivesItsNameToANewOne() throws IOException {
     log.changeSchema("ALTER TABLE t DROP COLUMN note");
     assertThatThrownBy(() -> parseJson("'note':'a'")).hasMessageContaining("is unknown");
