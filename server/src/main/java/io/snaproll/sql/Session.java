@@ -53,6 +53,10 @@ public final class Session {
   /** The limits of a read and of its evaluation end a statement before a longer timeout can. */
   private static final long MAX_EFFECTIVE_TIMEOUT_MILLIS = 2 * SqlService.ANALYST_TIMEOUT_MILLIS;
 
+  /** A large commit takes seconds to become visible, and no SQL client repeats a refused read. */
+  private static final long MAX_COMMIT_WAIT_MILLIS = 60_000;
+
+  private static final long COMMIT_POLL_INTERVAL_MILLIS = 50;
   private static final String INSERT_TAG = "INSERT 0 ";
   private static final int MAX_SAVEPOINT_COUNT = 64;
   private static final int MAX_NAME_LENGTH = 63;
@@ -107,6 +111,9 @@ public final class Session {
   private long requestedMinSnapshotId;
   private long highestSnapshotId;
   private long lastSnapshotId = -1;
+
+  /** The monotonic time of the session's last commit, until a read has followed it. */
+  private @Nullable Long unreadCommitMillis;
 
   public Session(
       SqlService service, Caller caller, String owner, Executor executor, Listener listener) {
@@ -539,6 +546,7 @@ public final class Session {
 
   private Result recordCommit(long snapshotId, List<String> warnings) {
     lastSnapshotId = snapshotId;
+    unreadCommitMillis = service.environment().monotonicMillis();
     highestSnapshotId = Math.max(highestSnapshotId, snapshotId);
     return new Result("COMMIT", NO_ROWS, warnings);
   }
@@ -563,6 +571,39 @@ public final class Session {
       boolean isPaged) {
     SqlRequest request = startStep(literalZone, isPaged);
     timer = null;
+    CompletableFuture<Result> attempt = runSelect(request, prepared, parameters, isBinary);
+    if (unreadCommitMillis == null) {
+      return attempt;
+    }
+    long endMillis = unreadCommitMillis + MAX_COMMIT_WAIT_MILLIS;
+    return attempt.exceptionallyCompose(
+        failure -> {
+          SqlException error = SqlException.from(failure);
+          if (error.state() != SqlState.UNAVAILABLE
+              || service.environment().monotonicMillis() >= endMillis
+              || !service.isCurrent(prepared, request.options())) {
+            throw error;
+          }
+          return waitBeforeRetry(request.timer())
+              .thenCompose(_ -> select(prepared, parameters, isBinary, literalZone, isPaged));
+        });
+  }
+
+  /** The wait and the next attempt count towards the time of the same statement. */
+  private CompletableFuture<?> waitBeforeRetry(StatementTimer statementTimer) {
+    timer = statementTimer;
+    CompletableFuture<Session> delay = new CompletableFuture<>();
+    service
+        .environment()
+        .schedule(COMMIT_POLL_INTERVAL_MILLIS, executor, () -> delay.complete(this));
+    return superviseStep(delay, startStep(getZone()).timer());
+  }
+
+  private CompletableFuture<Result> runSelect(
+      SqlRequest request,
+      Prepared prepared,
+      List<@Nullable Object> parameters,
+      boolean[] isBinary) {
     RequestContext context = service.createContext(RequestOwners.selectQueryPool(caller), owner);
     AtomicBoolean isFinished = new AtomicBoolean();
     CompletableFuture<Result> select;
@@ -658,6 +699,7 @@ public final class Session {
 
   private Result recordSnapshot(Result result) {
     lastSnapshotId = result.answer().snapshotId();
+    unreadCommitMillis = lastSnapshotId < highestSnapshotId ? unreadCommitMillis : null;
     highestSnapshotId = Math.max(highestSnapshotId, lastSnapshotId);
     holdSnapshot(lastSnapshotId);
     return result;

@@ -14,6 +14,11 @@ import io.snaproll.access.Secrets;
 import io.snaproll.access.TestCredentials;
 import io.snaproll.access.TokenAuthenticator;
 import io.snaproll.access.Tokens;
+import io.snaproll.cluster.Cluster;
+import io.snaproll.node.process.PostgresListener;
+import io.snaproll.schema.RowBatch;
+import io.snaproll.sql.SqlService;
+import io.snaproll.sql.WritePath;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -28,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -404,6 +410,39 @@ class SqlWriteTest {
       query(connection, "ALTER VIEW sizes RENAME TO doubled");
       query(connection, "DROP VIEW doubled");
       assertRefused(connection, "TABLE doubled", "42P01", "doubled");
+    }
+  }
+
+  @Test
+  void aReadWaitsUntilTheSessionsCommitIsVisible() throws Exception {
+    Cluster cluster = node.getCluster();
+    long commitId = cluster.log().getState().getLatest().id() + 100;
+    WritePath delayedPath =
+        new WritePath() {
+          @Override
+          public CompletableFuture<Long> commitEvents(Caller caller, List<RowBatch> batches) {
+            return CompletableFuture.completedFuture(commitId);
+          }
+
+          @Override
+          public CompletableFuture<SchemaChange> changeSchema(Caller caller, String ddl) {
+            throw new UnsupportedOperationException();
+          }
+        };
+    SqlService service = new SqlService(cluster, node.node.getNode()::getServe, delayedPath);
+    int port = node.listenWithService(service, PostgresListener.TIMEOUT);
+    try (Connection connection = SqlNode.connect(port, "");
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      query(connection, formatInsert(1) + "; SET statement_timeout = 1500");
+      String select = "SELECT snapshot_id()";
+      assertRefused(connection, select, "57014", "statement timeout");
+
+      query(connection, "RESET statement_timeout");
+      Future<List<String>> rows = executor.submit(() -> query(connection, select));
+      while (cluster.log().getState().getLatest().id() < commitId) {
+        node.commitEvents("items", "{\"batch\":-1,\"id\":1,\"version\":1}\n");
+      }
+      assertThat(Long.parseLong(rows.get().getFirst())).isGreaterThanOrEqualTo(commitId);
     }
   }
 
