@@ -211,6 +211,8 @@ class SqlSessionTest {
               + " GROUP BY 1");
       waitUntil(() -> isReadable(node, "revenue"), TIMEOUT);
       assertThat(query(connection, countSql)).isEqualTo(counts);
+      // Outside a transaction, the driver hides the refusal and prepares the statement again.
+      connection.setAutoCommit(false);
       assertRefused(connection, columnsSql, "0A000", "prepare it again");
     }
   }
