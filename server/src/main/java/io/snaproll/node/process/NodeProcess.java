@@ -163,6 +163,7 @@ public final class NodeProcess {
             PostgresListener.TIMEOUT);
         KafkaIngest kafka = startKafkaIngest(node, options.kafka());
         node.start();
+        HeapPrefaulter.start(environment);
         SourceService sources = SourceConnectors.createService(node, options.connections());
         sources.start();
         node.getMaintenance()
