@@ -1,7 +1,12 @@
 package io.snaproll.rollup;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.snaproll.change.DimensionValue;
 import io.snaproll.runtime.ArrayFootprint;
+import it.unimi.dsi.fastutil.booleans.BooleanArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -12,17 +17,29 @@ import java.util.Arrays;
  *
  * <p>A list is its length, the two halves of the value's number, and the series. Its capacity is
  * the next power of two, and a full list moves to the end of the array.
+ *
+ * <p>Only text has objects. Those of numbers were most of what the collector had to mark
+ * (journal/tile-profile.md).
  */
 final class DimensionColumn extends ValueColumn {
   static final int NO_LIST = -1;
 
   private static final VarHandle LONGS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final VarHandle INTS = MethodHandles.arrayElementVarHandle(int[].class);
+  private static final DimensionValue[] NO_TEXTS = {};
   private static final int HEADER_LENGTH = 3;
   private static final int MIN_LIST_CAPACITY = 4;
   private static final int VALUE_SIZE_BYTES = 48;
 
-  private final DimensionValue[] values;
+  private final boolean isText;
+
+  /** Empty unless {@code isText}. Series with equal values share one instance. */
+  private final DimensionValue[] texts;
+
+  /** Empty if {@code isText}, like {@code nulls}. NULL has the number 0. */
+  private final long[] numbers;
+
+  private final boolean[] nulls;
 
   /** {@link HashBuckets} of the offsets of the lists. */
   private final long[] buckets;
@@ -32,19 +49,34 @@ final class DimensionColumn extends ValueColumn {
   private int listCount;
   private long textBytes;
 
-  DimensionColumn() {
-    this(new DimensionValue[0], HashBuckets.create(), new int[0]);
+  DimensionColumn(boolean isText) {
+    this.isText = isText;
+    texts = NO_TEXTS;
+    numbers = LongArrays.EMPTY_ARRAY;
+    nulls = BooleanArrays.EMPTY_ARRAY;
+    buckets = HashBuckets.create();
+    lists = IntArrays.EMPTY_ARRAY;
   }
 
-  private DimensionColumn(DimensionValue[] values, long[] buckets, int[] lists) {
-    this.values = values;
+  private DimensionColumn(DimensionColumn source, int capacity, long[] buckets, int[] lists) {
     this.buckets = buckets;
     this.lists = lists;
+    isText = source.isText;
+    texts = isText ? Arrays.copyOf(source.texts, capacity) : source.texts;
+    numbers = isText ? source.numbers : Arrays.copyOf(source.numbers, capacity);
+    nulls = isText ? source.nulls : Arrays.copyOf(source.nulls, capacity);
+    listsLength = source.listsLength;
+    listCount = source.listCount;
+    textBytes = source.textBytes;
   }
 
   @Override
   DimensionValue getValue(int seriesIndex) {
-    return values[seriesIndex];
+    if (isText) {
+      return texts[seriesIndex];
+    }
+    long number = numbers[seriesIndex];
+    return number == 0 && nulls[seriesIndex] ? DimensionValue.NULL : DimensionValue.ofNumber(number);
   }
 
   /** Loads the cache lines of a value's bucket and of its probable list, without a branch. */
@@ -88,26 +120,26 @@ final class DimensionColumn extends ValueColumn {
   DimensionColumn ensureCapacity(int seriesIndex, DimensionValue value) {
     int neededLength = listsLength + computeNewListLength(findList(value));
     boolean bucketsFull = HashBuckets.isFull(buckets, listCount);
-    if (seriesIndex < values.length && neededLength <= lists.length && !bucketsFull) {
+    if (seriesIndex < getCapacity() && neededLength <= lists.length && !bucketsFull) {
       return this;
     }
-    DimensionColumn copy =
-        new DimensionColumn(
-            Arrays.copyOf(values, seriesIndex + seriesIndex / 4 + 4),
+    return new DimensionColumn(
+            this, seriesIndex + seriesIndex / 4 + 4,
             bucketsFull ? HashBuckets.grow(buckets) : buckets.clone(),
             Arrays.copyOf(lists, neededLength + neededLength / 4));
-    copy.listsLength = listsLength;
-    copy.listCount = listCount;
-    copy.textBytes = textBytes;
-    return copy;
   }
 
-  /** Series with equal values share one instance. */
   @Override
   void addSeries(int seriesIndex, DimensionValue value) {
     int oldList = findList(value);
     int count = oldList == NO_LIST ? 0 : lists[oldList];
-    values[seriesIndex] = oldList == NO_LIST ? value : values[lists[oldList + HEADER_LENGTH]];
+    if (isText) {
+      texts[seriesIndex] = oldList == NO_LIST ? value : texts[getSeriesIndex(oldList, 0)];
+    } else {
+      checkArgument(value.countTextBytes() == 0, "a column of numbers got text");
+      numbers[seriesIndex] = value.number();
+      nulls[seriesIndex] = value.isNull();
+    }
     int newListLength = computeNewListLength(oldList);
     if (newListLength == 0) {
       lists[oldList + HEADER_LENGTH + count] = seriesIndex;
@@ -135,14 +167,19 @@ final class DimensionColumn extends ValueColumn {
 
   @Override
   long estimateSizeBytes() {
-    return estimateArrayBytes() + (long) listCount * VALUE_SIZE_BYTES + textBytes;
+    return estimateArrayBytes() + (isText ? (long) listCount * VALUE_SIZE_BYTES + textBytes : 0);
   }
 
   @Override
   long estimateArrayBytes() {
-    return ArrayFootprint.estimateBytes(values.length, Long.BYTES)
+    return ArrayFootprint.estimateBytes(getCapacity(), Long.BYTES)
+ + ArrayFootprint.estimateBytes(nulls.length, 1)
         + ArrayFootprint.estimateBytes(buckets.length, Long.BYTES)
         + ArrayFootprint.estimateBytes(lists.length, Integer.BYTES);
+  }
+
+  private int getCapacity() {
+    return isText ? texts.length : numbers.length;
   }
 
   /** Text and NULL have the number 0, so any other number identifies its value. */
@@ -150,7 +187,7 @@ final class DimensionColumn extends ValueColumn {
     long number =
         Integer.toUnsignedLong(lists[list + 1]) | ((long) lists[list + 2] << Integer.SIZE);
     return number == value.number()
-        && (number != 0 || value.equals(values[lists[list + HEADER_LENGTH]]));
+        && (number != 0 || value.equals(getValue(getSeriesIndex(list, 0))));
   }
 
   /** Returns the length of the list that replaces {@code list} to add a series, or 0. */

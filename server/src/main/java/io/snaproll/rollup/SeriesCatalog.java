@@ -32,10 +32,10 @@ final class SeriesCatalog {
     View view = layout.view();
     Arrays.setAll(
         columns,
-        i ->
-            SeriesFilter.hasIndex(view, i)
-                ? new DimensionColumn()
-                : new RowColumn(view.storedDimensions().get(i).type().isVarchar()));
+        i -> {
+          boolean isText = view.storedDimensions().get(i).type().isVarchar();
+          return SeriesFilter.hasIndex(view, i) ? new DimensionColumn(isText) : new RowColumn(isText);
+        });
   }
 
   private SeriesCatalog(SeriesCatalog source, ValueColumn[] columns) {
@@ -151,7 +151,7 @@ final class SeriesCatalog {
   }
 
   /** Returns those of {@code series} that match; it may reuse the array. */
-  @SuppressWarnings("ReferenceEquality") // Equal values of a column share one instance.
+  @SuppressWarnings("ReferenceEquality") // Equal texts of a column share one instance.
   int[] retainMatches(int[] series, @Nullable DimensionFilter[] filters, int skippedDimension) {
     int count = series.length;
     for (int dimension : layout.seriesDimensions()) {
