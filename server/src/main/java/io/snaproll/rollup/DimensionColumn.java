@@ -76,7 +76,9 @@ final class DimensionColumn extends ValueColumn {
       return texts[seriesIndex];
     }
     long number = numbers[seriesIndex];
-    return number == 0 && nulls[seriesIndex] ? DimensionValue.NULL : DimensionValue.ofNumber(number);
+    return number == 0 && nulls[seriesIndex]
+        ? DimensionValue.NULL
+        : DimensionValue.ofNumber(number);
   }
 
   /** Loads the cache lines of a value's bucket and of its probable list, without a branch. */
@@ -124,9 +126,10 @@ final class DimensionColumn extends ValueColumn {
       return this;
     }
     return new DimensionColumn(
-            this, seriesIndex + seriesIndex / 4 + 4,
-            bucketsFull ? HashBuckets.grow(buckets) : buckets.clone(),
-            Arrays.copyOf(lists, neededLength + neededLength / 4));
+        this,
+        seriesIndex + seriesIndex / 4 + 4,
+        bucketsFull ? HashBuckets.grow(buckets) : buckets.clone(),
+        Arrays.copyOf(lists, neededLength + neededLength / 4));
   }
 
   @Override
@@ -173,7 +176,7 @@ final class DimensionColumn extends ValueColumn {
   @Override
   long estimateArrayBytes() {
     return ArrayFootprint.estimateBytes(getCapacity(), Long.BYTES)
- + ArrayFootprint.estimateBytes(nulls.length, 1)
+        + ArrayFootprint.estimateBytes(nulls.length, 1)
         + ArrayFootprint.estimateBytes(buckets.length, Long.BYTES)
         + ArrayFootprint.estimateBytes(lists.length, Integer.BYTES);
   }

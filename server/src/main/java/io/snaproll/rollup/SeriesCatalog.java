@@ -34,7 +34,9 @@ final class SeriesCatalog {
         columns,
         i -> {
           boolean isText = view.storedDimensions().get(i).type().isVarchar();
-          return SeriesFilter.hasIndex(view, i) ? new DimensionColumn(isText) : new RowColumn(isText);
+          return SeriesFilter.hasIndex(view, i)
+              ? new DimensionColumn(isText)
+              : new RowColumn(isText);
         });
   }
 

@@ -165,9 +165,14 @@ public final class PointQuery {
             WorkLimits.NONE);
   }
 
+  /** Returns false if {@link #execute} has no use for recycled rows. */
+  public boolean mayReadInOrder() {
+    return query.order().followsKeysAndTime() && !query.view().dimensions().isEmpty();
+  }
+
   /** Returns null unless the order of the rows follows from that of the series and blocks. */
   @Nullable OrderedRows tryReadInOrder(Rows rows) {
-    if (!query.order().followsKeysAndTime() || query.view().dimensions().isEmpty()) {
+    if (!mayReadInOrder()) {
       return null;
     }
     rows.setKeys(collectKeys(), seriesCount);

@@ -257,7 +257,7 @@ public final class Rows {
       }
       addSizeBytes(
           (capacity - times.length) * ((long) accumulatorCount * Long.BYTES + ROW_OVERHEAD_BYTES));
-      sums.resize(Math.multiplyExact(capacity, accumulatorCount));
+      sums.growTo(Math.multiplyExact(capacity, accumulatorCount));
       keyIndexes = Arrays.copyOf(keyIndexes, capacity);
       times = Arrays.copyOf(times, capacity);
     }

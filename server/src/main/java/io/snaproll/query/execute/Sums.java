@@ -37,6 +37,13 @@ public final class Sums {
     }
   }
 
+  /** Like {@link #resize}, but keeps a larger capacity, which recycled sums may have. */
+  void growTo(int capacity) {
+    if (values.length < capacity) {
+      resize(capacity);
+    }
+  }
+
   /** Ensures a capacity, and keeps the sums. */
   void reserve(int capacity) {
     if (values.length < capacity) {

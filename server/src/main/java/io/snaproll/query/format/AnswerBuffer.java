@@ -57,6 +57,9 @@ public final class AnswerBuffer {
 
   /** Runs {@link PointQuery#execute} with the arrays of the last formatted rows. */
   public OrderedRows readRows(PointQuery plan) {
+    if (!plan.mayReadInOrder()) {
+      return plan.execute(null);
+    }
     Rows recycled = spareRows;
     spareRows = null;
     return plan.execute(recycled);
@@ -70,7 +73,7 @@ public final class AnswerBuffer {
     }
     int start = startResult(query);
     writer.appendRows(query.shape().layout(), rows, 0, Integer.MAX_VALUE, null);
-    spareRows = rows.rows();
+    offerSpareRows(rows);
     return finishResult(query, start, rows.order().length);
   }
 
@@ -99,9 +102,14 @@ public final class AnswerBuffer {
       endOffsets[i] -= start;
       times[i] = rows.rows().getTime(rows.order()[i]);
     }
-    spareRows = rows.rows();
+    offerSpareRows(rows);
     return new RowTexts(
         Arrays.copyOfRange(writer.buffer(), start, writer.bufferedByteCount()), endOffsets, times);
+  }
+
+  /** The few rows of a ranking must not replace arrays that have grown. */
+  private void offerSpareRows(OrderedRows rows) {
+    spareRows = spareRows == null ? rows.rows() : spareRows;
   }
 
   private int startResult(Query query) {
