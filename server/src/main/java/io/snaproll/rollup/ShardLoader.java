@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class ShardLoader {
   private static final int PAGE_HEAP_BYTES = 500;
   private static final int BLOCK_HEAP_BYTES = 24;
-  private static final int DIMENSION_HEAP_BYTES = 48;
+  private static final int TEXT_DIMENSION_HEAP_BYTES = 48;
+  private static final int NUMBER_DIMENSION_HEAP_BYTES = 24;
   private static final int MEASURED_SERIES_INTERVAL = 256;
 
   private final Table table;
@@ -123,6 +124,13 @@ public final class ShardLoader {
    * a quarter. A copy that turns out too large is abandoned.
    */
   static long estimateHeapBytes(TableLayout layout, List<SegmentTable> layers) {
+    long seriesBytes = 0;
+    for (int dimension : layout.seriesDimensions()) {
+      seriesBytes +=
+          layout.view().storedDimensions().get(dimension).type().isVarchar()
+              ? TEXT_DIMENSION_HEAP_BYTES
+              : NUMBER_DIMENSION_HEAP_BYTES;
+    }
     long totalBytes = 0;
     long largestBytes = 0;
     for (SegmentTable layer : layers) {
@@ -130,7 +138,7 @@ public final class ShardLoader {
           (long) layer.countPages(false) * PAGE_HEAP_BYTES
               + layer.blockCount() * BLOCK_HEAP_BYTES
               + layer.cellCount() * layout.accumulatorCount() * Integer.BYTES * 9 / 8
-              + (long) layer.seriesCount() * layout.seriesDimensions().length * DIMENSION_HEAP_BYTES
+              + layer.seriesCount() * seriesBytes
               + 2 * layer.keysBytes();
       totalBytes += sizeBytes;
       largestBytes = Math.max(largestBytes, sizeBytes);
