@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public record ApplyThreads(Executor executor, int count) {
   public static final ApplyThreads NONE = new ApplyThreads(Runnable::run, 0);
 
+  /** The work of a few milliseconds, which pays for another thread. */
+  static final int RECORDS_PER_THREAD = 4_096;
+
   /**
    * Passes each index below {@code indexCount} to a worker, in the calling thread and up to {@code
    * maxThreadCount} others, each with a worker of its own. Throws a failure once all have ended.

@@ -135,8 +135,12 @@ public final class Shard {
 
   /** Adds some of the changes of a snapshot to {@code staged}, for its {@link #apply}. */
   public static void stage(
-      @Nullable Shard[] shardsById, long snapshotId, StagedChanges staged, List<byte[]> changes) {
-    staged.add(selectPreceding(shardsById, snapshotId), changes);
+      @Nullable Shard[] shardsById,
+      long snapshotId,
+      StagedChanges staged,
+      List<byte[]> changes,
+      ApplyThreads threads) {
+    staged.add(selectPreceding(shardsById, snapshotId), changes, threads);
   }
 
   /**

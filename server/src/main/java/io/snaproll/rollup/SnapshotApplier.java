@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * lends the shards of a large snapshot to {@link ApplyThreads} until the apply returns.
  */
 final class SnapshotApplier {
-  /** The work of a few milliseconds, which pays for another thread. */
-  private static final int RECORDS_PER_THREAD = 4_096;
-
   private final long snapshotId;
   private final List<View> views;
   private final ChangeIndex changes;
@@ -67,7 +64,7 @@ final class SnapshotApplier {
     }
     threads.runWorkers(
         shards.length,
-        (changes.recordCount() + staged.countCells()) / RECORDS_PER_THREAD,
+        (changes.recordCount() + staged.countCells()) / ApplyThreads.RECORDS_PER_THREAD,
         () -> new Worker(shards, combinedWriters));
     if (combinedTotals != null) {
       for (TableWriter writer : combinedWriters) {

@@ -28,7 +28,7 @@ final class ApplyThreadsTest {
       List<byte[]> stagedChanges = drawChanges();
       List<byte[]> changes = drawChanges();
       StagedChanges staged = new StagedChanges();
-      Shard.stage(shared.shards, id, staged, stagedChanges);
+      Shard.stage(shared.shards, id, staged, stagedChanges, new ApplyThreads(executor, 3));
       Shard.apply(
           shared.shards, shared.combinedTotals, id, staged, changes, new ApplyThreads(executor, 3));
       Shard.apply(serial.shards, id, List.of(stagedChanges.getFirst(), changes.getFirst()));

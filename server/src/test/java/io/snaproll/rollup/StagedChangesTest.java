@@ -21,7 +21,7 @@ final class StagedChangesTest {
           fixture.addRow(seller, chunkIndex % 2, "USD", Long.MAX_VALUE - seller);
         }
       }
-      Shard.stage(chunked.shards, 1, staged, List.of(chunked.takeChanges()));
+      Shard.stage(chunked.shards, 1, staged, List.of(chunked.takeChanges()), ApplyThreads.NONE);
       assertSameAnswers(0);
     }
     for (RollupFixture fixture : List.of(chunked, whole)) {
@@ -37,7 +37,8 @@ final class StagedChangesTest {
   @Test
   void discardedChunksChangeNoAnswer() {
     chunked.addRow(1, 0, "EUR", 5);
-    Shard.stage(chunked.shards, 1, new StagedChanges(), List.of(chunked.takeChanges()));
+    Shard.stage(
+        chunked.shards, 1, new StagedChanges(), List.of(chunked.takeChanges()), ApplyThreads.NONE);
     chunked.addRow(1, 0, "USD", 7);
     whole.addRow(1, 0, "USD", 7);
 

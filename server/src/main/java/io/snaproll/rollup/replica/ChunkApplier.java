@@ -43,7 +43,7 @@ final class ChunkApplier {
     boolean isSmall =
         chunks.endsSnapshot() && chunks.countBytes() * MAX_EXPANSION <= maxAppliedBytes;
     if (!isSmall) {
-      chunks.changes().forEach(this::stageChunk);
+      stageChunks(chunks.changes());
     }
     if (staged != null && chunks.endsSnapshot()) {
       Shard.apply(
@@ -57,9 +57,15 @@ final class ChunkApplier {
     }
   }
 
-  private void stageChunk(byte[] changes) {
-    if (staged != null) {
-      Shard.stage(shardsById, nextSnapshotId, staged, List.of(changes));
+  /** Stages as many chunks at once as would be small, so that they share the visit of a table. */
+  private void stageChunks(List<byte[]> chunks) {
+    for (int start = 0, end = 0; start < chunks.size() && staged != null; start = end) {
+      long batchBytes = chunks.get(end++).length;
+      while (end < chunks.size()
+          && (batchBytes + chunks.get(end).length) * MAX_EXPANSION <= maxAppliedBytes) {
+        batchBytes += chunks.get(end++).length;
+      }
+      Shard.stage(shardsById, nextSnapshotId, staged, chunks.subList(start, end), threads);
       if (staged.estimateAppliedBytes() > maxAppliedBytes) {
         staged = null;
       }

@@ -194,7 +194,7 @@ final class SnapshotSpill {
 
     void addChanges(byte[] changes) throws IOException {
       checkNotCancelled();
-      Shard.stage(scratchShards, SCRATCH_SNAPSHOT_ID, staged, List.of(changes));
+      Shard.stage(scratchShards, SCRATCH_SNAPSHOT_ID, staged, List.of(changes), ApplyThreads.NONE);
       if (staged.estimateAppliedBytes() > maxAppliedBytes) {
         writeRun();
       }
