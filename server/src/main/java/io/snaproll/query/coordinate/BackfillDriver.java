@@ -202,6 +202,9 @@ public final class BackfillDriver {
       if (build.lastStepSnapshotId > restatements.lastStepSnapshotId && hasRestatement()) {
         break;
       }
+      if (backfill.getPosition() == BackfillPacer.LAST_STEP_POSITION && mustAwaitShards()) {
+        return false;
+      }
       long endPosition = build.pacer.chooseEndPosition(backfill.getPosition());
       if (endPosition < Backfill.END_POSITION
           || getNowMillis() - build.startMillis >= LAST_STEP_DELAY_MILLIS) {
@@ -265,6 +268,19 @@ public final class BackfillDriver {
         && log.getState().getMembership().members().stream()
             .flatMapToLong(this::streamReplicaSnapshotIds)
             .anyMatch(id -> id >= 0 && id < recentStepSnapshotIds.getFirst());
+  }
+
+  /**
+   * A replacement switches soon after its last step, and from then on its reads wait until their
+   * node has that snapshot. So no node may still be applying the long steps.
+   */
+  private boolean mustAwaitShards() {
+    return !invisibleSteps.isEmpty()
+        || (!recentStepSnapshotIds.isEmpty()
+            && getNowMillis() - lastProposalMillis < MAX_REPLICA_DELAY_MILLIS
+            && log.getState().getMembership().members().stream()
+                .mapToLong(member -> peers.getServeProgress(member).snapshotId())
+                .anyMatch(id -> id >= 0 && id < recentStepSnapshotIds.getLast()));
   }
 
   private LongStream streamReplicaSnapshotIds(Member member) {

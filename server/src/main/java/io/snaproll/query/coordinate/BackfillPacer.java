@@ -12,6 +12,9 @@ final class BackfillPacer {
   /** The other views wait this long behind the steps. */
   static final long TARGET_LATENCY_MILLIS = 300;
 
+  /** The last step has one rank, so that it is visible as soon as any commit. */
+  static final long LAST_STEP_POSITION = Backfill.END_POSITION - 1;
+
   private static final int MAX_GROWTH = 2;
 
   private final long minLength;
@@ -25,14 +28,15 @@ final class BackfillPacer {
 
   /** A backfill whose shortest step is a whole phase takes both in one. */
   long chooseEndPosition(long startPosition) {
-    if (minLength == Backfill.PHASE_LENGTH) {
+    if (minLength == Backfill.PHASE_LENGTH || startPosition == LAST_STEP_POSITION) {
       return Backfill.END_POSITION;
     }
     if (startPosition / Backfill.PHASE_LENGTH != phaseIndex) {
       phaseIndex = startPosition / Backfill.PHASE_LENGTH;
       length = minLength;
     }
-    return Math.min(startPosition + length, (phaseIndex + 1) * Backfill.PHASE_LENGTH);
+    return Math.min(
+        startPosition + length, phaseIndex == 0 ? Backfill.PHASE_LENGTH : LAST_STEP_POSITION);
   }
 
   void recordStep(long startPosition, long endPosition, long latencyMillis) {

@@ -40,6 +40,11 @@ final class BackfillPacerTest {
   }
 
   @Test
+  void lastStepHasAlmostNoWork() {
+    assertThat(runBackfill(_ -> HOUR_MILLIS).getLast()).isEqualTo(20);
+  }
+
+  @Test
   void viewOfAnEmptyTableTakesFewSteps() {
     assertThat(runBackfill(_ -> 0)).hasSizeLessThan(60);
     assertThat(new BackfillPacer(1).chooseEndPosition(0)).isEqualTo(Backfill.END_POSITION);
