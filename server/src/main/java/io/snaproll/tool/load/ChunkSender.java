@@ -30,7 +30,7 @@ import tools.jackson.databind.DeserializationFeature;
  * there to send it again. One thread uses it.
  */
 final class ChunkSender {
-  private static final int MAX_IN_FLIGHT_COUNT = 3;
+  private static final int MAX_IN_FLIGHT_COUNT = 5;
   private static final int MAX_START_ATTEMPT_COUNT = 10;
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);

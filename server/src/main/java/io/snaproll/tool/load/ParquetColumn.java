@@ -46,6 +46,11 @@ final class ParquetColumn {
   /** Null if the stored bytes are the text. */
   private final @Nullable IntFunction<String> formatter;
 
+  /** The type whose values are the stored numbers, if any. Those need no String. */
+  private final @Nullable ColumnType storedType;
+
+  private final byte[] numberText = new byte[ValueText.MAX_LENGTH];
+
   /**
    * @param localZone the zone of timestamps that are not adjusted to UTC
    * @param int96Zone the zone of INT96 timestamps, which do not say whether they are
@@ -60,6 +65,21 @@ final class ParquetColumn {
         logicalType == null
             ? selectPhysicalFormatter(int96Zone)
             : selectLogicalFormatter(logicalType, localZone);
+    storedType = findStoredType(logicalType);
+  }
+
+  private @Nullable ColumnType findStoredType(@Nullable LogicalType logicalType) {
+    return switch (logicalType) {
+      case null ->
+          physicalType == PhysicalType.INT32 || physicalType == PhysicalType.INT64
+              ? ColumnType.BIGINT
+              : null;
+      case LogicalType.IntType type when type.isSigned() -> ColumnType.BIGINT;
+      case LogicalType.TimestampType type
+          when type.isAdjustedToUTC() && type.unit() == LogicalType.TimeUnit.MICROS ->
+          ColumnType.TIMESTAMPTZ;
+      default -> null;
+    };
   }
 
   /** {@code rowIndex} is within the reader's current batch. */
@@ -68,7 +88,14 @@ final class ParquetColumn {
       return;
     }
     if (formatter == null) {
-      CsvFields.writeQuoted(getBytes(rowIndex), csv);
+      CsvFields.writeQuoted(
+          reader.getBinaryValues(),
+          reader.getBinaryStarts()[rowIndex],
+          reader.getBinaryEnds()[rowIndex],
+          csv);
+    } else if (storedType != null && isFormattable(getInteger(rowIndex) / 1_000_000)) {
+      csv.writeRaw(
+          numberText, 0, ValueText.format(storedType, getInteger(rowIndex), numberText, 0));
     } else {
       byte[] text = formatValue(formatter, rowIndex).getBytes(US_ASCII);
       csv.writeRaw(text, 0, text.length);
@@ -172,10 +199,14 @@ final class ParquetColumn {
 
   /** {@link Instant#toString} is much slower, and only needed for what the node will refuse. */
   private static String formatInstant(Instant instant) {
-    return instant.getNano() % 1000 == 0 && Math.abs(instant.getEpochSecond()) < 1L << 40
+    return instant.getNano() % 1000 == 0 && isFormattable(instant.getEpochSecond())
         ? ValueText.format(
             ColumnType.TIMESTAMPTZ, instant.getEpochSecond() * 1_000_000 + instant.getNano() / 1000)
         : instant.toString();
+  }
+
+  private static boolean isFormattable(long epochSecond) {
+    return Math.abs(epochSecond) < 1L << 40;
   }
 
   /** Another spelling of the same value would be a second row. */

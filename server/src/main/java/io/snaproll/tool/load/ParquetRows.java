@@ -36,6 +36,10 @@ final class ParquetRows implements SourceRows {
   private final Closer closer;
   private final ColumnReaders batches;
   private final @Nullable ParquetColumn[] columns;
+
+  /** By target index: whether the column's values need neither a conversion nor a check. */
+  private final boolean[] verbatimTargets;
+
   private final PandasMetadata.@Nullable RangeIndex[] rangeIndexes;
   private final long totalRowCount;
   private long rowCount;
@@ -72,6 +76,7 @@ final class ParquetRows implements SourceRows {
     ZoneId int96Zone =
         selectInt96Zone(reader.getFileMetaData().keyValueMetadata().keySet(), timeZone);
     columns = new ParquetColumn[mapping.getTargets().size()];
+    verbatimTargets = new boolean[columns.length];
     PandasMetadata pandas = new PandasMetadata(reader.getFileMetaData().keyValueMetadata());
     for (String name : names) {
       // Arrow keeps pandas' metadata of a column that it has converted.
@@ -81,12 +86,16 @@ final class ParquetRows implements SourceRows {
       }
       for (TargetColumn target : mapping.findTargets(name)) {
         target.checkUnclaimed(columns[target.getIndex()] != null);
-        columns[target.getIndex()] =
+        ParquetColumn column =
             new ParquetColumn(
                 batches.getColumnReader(name),
                 target.describeSource(),
                 timeZone,
                 pandas.isZoned(name) ? ZoneOffset.UTC : int96Zone);
+        columns[target.getIndex()] = column;
+        verbatimTargets[target.getIndex()] =
+            !target.needsConversion(column.getNotation())
+                && !target.hasLocalNumbers(column.getNotation());
       }
     }
     rangeIndexes = new PandasMetadata.RangeIndex[columns.length];
@@ -168,13 +177,13 @@ final class ParquetRows implements SourceRows {
       return;
     }
     ParquetColumn column = requireNonNull(columns[target.getIndex()]);
-    if (target.needsConversion(column.getNotation())) {
+    if (verbatimTargets[target.getIndex()]) {
+      column.writeField(batchRowIndex, csv);
+    } else if (target.needsConversion(column.getNotation())) {
       target.writeValue(column.findText(batchRowIndex), column.getNotation(), csv);
     } else {
       column.writeField(batchRowIndex, csv);
-      if (target.hasLocalNumbers(column.getNotation())) {
-        target.checkNotation(column.findText(batchRowIndex));
-      }
+      target.checkNotation(column.findText(batchRowIndex));
     }
   }
 

@@ -10,6 +10,13 @@ final class TextScan {
 
   private static final int LOWER_CASE_BITS = 0x20202020;
 
+  /** Outside quotes and four bytes after a point, no other byte changes a result. */
+  private static final boolean[] SIGNIFICANT_BYTES = new boolean[1 << Byte.SIZE];
+
+  static {
+    ".\"\r\nlL".chars().forEach(value -> SIGNIFICANT_BYTES[value] = true);
+  }
+
   private enum State {
     UNQUOTED,
     QUOTED,
@@ -36,9 +43,7 @@ final class TextScan {
     TextScan scan = new TextScan();
     byte[] buffer = new byte[ChunkReader.BUFFER_BYTES];
     for (int count = utf8.read(buffer); count >= 0; count = utf8.read(buffer)) {
-      for (int i = 0; i < count; i++) {
-        scan.addByte(buffer[i] & 0xff);
-      }
+      scan.addBytes(buffer, count);
     }
     scan.addByte('\n');
     return scan;
@@ -60,6 +65,27 @@ final class TextScan {
    */
   long findSparkAmbiguity() {
     return state == State.NOT_SPARK ? 0 : doubledBackslashLineNumber;
+  }
+
+  private void addBytes(byte[] buffer, int count) {
+    for (int i = 0; i < count; i++) {
+      if ((state == State.UNQUOTED || state == State.NOT_SPARK) && !hasRecentPoint()) {
+        i = skipInertBytes(buffer, i, count - 1);
+      }
+      addByte(buffer[i] & 0xff);
+    }
+  }
+
+  /** Returns the index of the first byte that needs {@link #addByte}, or else {@code maxIndex}. */
+  private int skipInertBytes(byte[] buffer, int startIndex, int maxIndex) {
+    int index = startIndex;
+    while (index < maxIndex && !SIGNIFICANT_BYTES[buffer[index] & 0xff]) {
+      index++;
+    }
+    for (int i = Math.max(startIndex, index - Long.BYTES); i < index; i++) {
+      recentBytes = (recentBytes << Byte.SIZE) | (buffer[i] & 0xff);
+    }
+    return index;
   }
 
   private void addByte(int value) {
@@ -110,6 +136,13 @@ final class TextScan {
       }
       case NOT_SPARK -> State.NOT_SPARK;
     };
+  }
+
+  private boolean hasRecentPoint() {
+    return getRecentByte(0) == '.'
+        || getRecentByte(1) == '.'
+        || getRecentByte(2) == '.'
+        || getRecentByte(3) == '.';
   }
 
   private int getRecentByte(int age) {
