@@ -1,35 +1,63 @@
 package io.snaproll.merge;
 
+import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.schema.RowBatch;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import it.unimi.dsi.fastutil.objects.Object2IntMap;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The encoded keys of a batch, indexed in the order of their first rows. Immutable. */
 public final class DistinctKeys {
   private final int tableId;
   private final List<byte[]> keys = new ArrayList<>();
+  private final long[] hashes;
   private final int[] keyIndexesByRow;
+
+  /** A key whose hash is taken has the next number that is not. */
+  private final Long2IntMap indexesByHash;
 
   public DistinctKeys(RowBatch rows) {
     tableId = rows.table().id();
+    hashes = new long[rows.rowCount()];
     keyIndexesByRow = new int[rows.rowCount()];
+    indexesByHash = new Long2IntOpenHashMap(rows.rowCount(), Hash.FAST_LOAD_FACTOR);
+    indexesByHash.defaultReturnValue(-1);
     KeyEncoder encoder = new KeyEncoder(rows.table());
-    @SuppressWarnings("UndefinedEquals") // The strategy compares contents.
-    Object2IntMap<byte[]> indexesByKey =
-        new Object2IntOpenCustomHashMap<>(rows.rowCount(), ByteArrays.HASH_STRATEGY);
-    indexesByKey.defaultReturnValue(-1);
     for (int i = 0; i < rows.rowCount(); i++) {
-      byte[] key = encoder.encode(rows, i).toByteArray();
-      int keyIndex = indexesByKey.putIfAbsent(key, keys.size());
-      if (keyIndex < 0) {
-        keyIndex = keys.size();
-        keys.add(key);
-      }
-      keyIndexesByRow[i] = keyIndex;
+      keyIndexesByRow[i] = addKey(encoder.encode(rows, i).toByteArray());
     }
+  }
+
+  private int addKey(byte[] key) {
+    long hash = KeyBatch.computeHash(key, 0, key.length);
+    for (long candidate = hash; ; candidate++) {
+      int keyIndex = indexesByHash.putIfAbsent(candidate, keys.size());
+      if (keyIndex < 0) {
+        hashes[keys.size()] = hash;
+        keys.add(key);
+        return keys.size() - 1;
+      }
+      if (Arrays.equals(key, keys.get(keyIndex))) {
+        return keyIndex;
+      }
+    }
+  }
+
+  /** Returns false only if no key is also one of {@code other}. */
+  public boolean mayOverlap(DistinctKeys other) {
+    for (int i = 0; i < keys.size(); i++) {
+      if (other.indexesByHash.containsKey(hashes[i])) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  long getHash(int keyIndex) {
+    return hashes[keyIndex];
   }
 
   public int getKeyIndex(int rowIndex) {

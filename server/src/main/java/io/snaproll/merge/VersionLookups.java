@@ -11,7 +11,6 @@ import io.snaproll.common.RequestException;
 import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
-import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.runtime.Environment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -168,8 +167,7 @@ public final class VersionLookups {
     lookup.unansweredIndexes.stream()
         .forEach(
             keyIndex -> {
-              byte[] key = lookup.keys.getKeys().get(keyIndex);
-              long hash = KeyBatch.computeHash(key, 0, key.length);
+              long hash = lookup.keys.getHash(keyIndex);
               indexesByBucket.get(layout.computeBucketId(hash, activeCount)).add(keyIndex);
             });
     for (int bucketId = 0; bucketId < activeCount; bucketId++) {

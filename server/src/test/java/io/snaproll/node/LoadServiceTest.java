@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.snaproll.access.Caller;
+import io.snaproll.common.RequestException;
 import io.snaproll.ingest.load.ConflictPolicy;
 import io.snaproll.ingest.load.LoadChunk;
 import io.snaproll.ingest.load.LoadCounts;
@@ -37,20 +38,9 @@ final class LoadServiceTest {
 
   @Test
   void commitsNoComparisonFromBeforeTheStartOfAnotherLoad() throws Exception {
-    submitChunk("abandoned", 0, formatRow(1, "a")).join();
-    AtomicBoolean isCompared = new AtomicBoolean();
+    submitChunk("a", 0, formatRow(1, "a")).join();
     CompletableFuture<Void> resumption = new CompletableFuture<>();
-    CompletableFuture<Commit> delayed =
-        node.getNode()
-            .getLoads()
-            .loadChunk(
-                createChunk("abandoned", 1, formatRow(2, "b")),
-                (batches, updates) -> {
-                  isCompared.set(true);
-                  return resumption.thenCompose(
-                      _ -> node.getNode().getIngest().submit(batches, updates));
-                });
-    waitUntil(isCompared::get, TIMEOUT);
+    CompletableFuture<Commit> delayed = submitDelayedChunk(1, formatRow(2, "b"), resumption);
 
     submitChunk("rerun", 0, formatRow(2, "b")).join();
     node.commitLines(formatRow(2, "corrected"));
@@ -69,6 +59,36 @@ final class LoadServiceTest {
 
     assertThat(second.join().counts()).isEqualTo(new LoadCounts(1, 1, 0));
     assertThatThrownBy(third::join).hasMessageContaining("line 2: table sales has this key");
+  }
+
+  @Test
+  void comparesAChunkWithOneThatIsStillCommitting() throws Exception {
+    submitChunk("a", 0, formatRow(8, "y")).join();
+    CompletableFuture<Void> resumption = new CompletableFuture<>();
+    CompletableFuture<Commit> first = submitDelayedChunk(1, formatRow(1, "a"), resumption);
+    CompletableFuture<Commit> disjoint = submitChunk("a", 2, formatRow(2, "b"));
+    CompletableFuture<Commit> overlapping = submitChunk("a", 3, formatRow(1, "x"));
+    // Its reply follows the first attempts of those requests.
+    node.commitLines(formatRow(9, "z"));
+    resumption.complete(null);
+
+    assertThat(disjoint.join().counts()).isEqualTo(new LoadCounts(1, 0, 0));
+    assertThat(disjoint.join().snapshotId()).isGreaterThan(first.join().snapshotId());
+    assertThatThrownBy(overlapping::join).hasMessageContaining("line 1: table sales has this key");
+  }
+
+  @Test
+  void discardsAnEarlyLookupIfAnotherChunkCommitsAtThePreviousPosition() throws Exception {
+    submitChunk("a", 0, formatRow(8, "y")).join();
+    CompletableFuture<Void> resumption = new CompletableFuture<>();
+    CompletableFuture<Commit> superseded = submitDelayedChunk(1, formatRow(1, "a"), resumption);
+    CompletableFuture<Commit> early = submitChunk("a", 2, formatRow(2, "b"));
+    node.commitLines(formatRow(9, "z"));
+    submitChunk("a", 1, formatRow(2, "other")).join();
+    resumption.completeExceptionally(RequestException.unavailable("the lake is unreachable"));
+
+    assertThatThrownBy(superseded::join).hasMessageContaining("the lake is unreachable");
+    assertThatThrownBy(early::join).hasMessageContaining("line 1: table sales has this key");
   }
 
   @Test
@@ -96,6 +116,24 @@ final class LoadServiceTest {
       throws IOException {
     return IngestPath.submitCompared(
         node.getNode(), Caller.LOCAL, createChunk(loadId, position, lines));
+  }
+
+  /** Returns once the chunk of load "a" is compared. It commits after {@code resumption}. */
+  private CompletableFuture<Commit> submitDelayedChunk(
+      int position, String lines, CompletableFuture<Void> resumption) throws Exception {
+    AtomicBoolean isCompared = new AtomicBoolean();
+    CompletableFuture<Commit> commit =
+        node.getNode()
+            .getLoads()
+            .loadChunk(
+                createChunk("a", position, lines),
+                (batches, updates) -> {
+                  isCompared.set(true);
+                  return resumption.thenCompose(
+                      _ -> node.getNode().getIngest().submit(batches, updates));
+                });
+    waitUntil(isCompared::get, TIMEOUT);
+    return commit;
   }
 
   private LoadChunk createChunk(String loadId, int position, String lines) throws IOException {

@@ -15,9 +15,13 @@ import io.snaproll.merge.VersionLookups;
 import io.snaproll.runtime.Environment;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  * <p>The rows are compared at a snapshot that includes every commit before the request, because the
  * node first reads the end of the log, and every earlier chunk of the load, because it then waits
  * for the load's position. The commit moves that position, so a chunk commits at most once.
+ *
+ * <p>A lookup waits for the merge of its snapshot. So that a load keeps all stages busy, a chunk is
+ * looked up <em>early</em> if this node is committing the chunks before it, and they have none of
+ * its keys. That result is used only if all of those commits succeed.
  *
  * <p>A comparison may be delayed for any time before its commit, as on a paused node. So each table
  * has a <em>fence</em>: a cursor that the first chunk of any load moves, and that every commit
@@ -39,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 public final class LoadService {
   private static final long POSITION_TIMEOUT_MILLIS = 3_000;
   private static final long POLL_INTERVAL_MILLIS = 2;
+  private static final int MAX_PREDECESSOR_COUNT = 4;
 
   /** Commits rows and moves cursors in one step, or fails with CONFLICT. */
   public interface Committer {
@@ -47,17 +56,42 @@ public final class LoadService {
 
   public record Commit(long snapshotId, LoadCounts counts) {}
 
-  private record Request(
-      LoadChunk chunk,
-      DistinctKeys keys,
-      Committer committer,
-      long deadlineMillis,
-      CompletableFuture<Commit> result) {}
+  private static final class Request {
+    final LoadChunk chunk;
+    final DistinctKeys keys;
+    final Committer committer;
+    final long deadlineMillis;
+    final CompletableFuture<Commit> result = new CompletableFuture<>();
+    boolean hasTriedEarlyLookup;
+
+    Request(LoadChunk chunk, Committer committer, long deadlineMillis) {
+      this.chunk = chunk;
+      this.committer = committer;
+      this.deadlineMillis = deadlineMillis;
+      keys = new DistinctKeys(chunk.rows());
+    }
+  }
+
+  private record Position(String cursorName, @Nullable String value) {}
+
+  /** One comparison of a chunk, and its commit. */
+  private record Attempt(DistinctKeys keys, CompletableFuture<Commit> commit) {
+    boolean isCommittedAt(long snapshotId) {
+      return commit.state() == Future.State.SUCCESS
+          && commit.resultNow().snapshotId() <= snapshotId;
+    }
+  }
 
   private final Environment environment;
   private final LogFollower log;
   private final Executor executor;
   private final VersionLookups lookups;
+
+  /**
+   * By the position to which it moves its load: each running attempt, after the attempts that must
+   * succeed before it. The first of a list started at its expected position, or follows a commit.
+   */
+  private final Map<Position, List<Attempt>> attemptsByPosition = new HashMap<>();
 
   public LoadService(
       Environment environment,
@@ -81,9 +115,7 @@ public final class LoadService {
     return log.syncOrFail()
         .thenComposeAsync(
             _ -> {
-              DistinctKeys keys = new DistinctKeys(chunk.rows());
-              Request request =
-                  new Request(chunk, keys, committer, deadlineMillis, new CompletableFuture<>());
+              Request request = new Request(chunk, committer, deadlineMillis);
               startAtPosition(request);
               return request.result;
             },
@@ -106,18 +138,79 @@ public final class LoadService {
       return;
     }
     Outcome.Refused conflict = state.findCursorConflict(List.of(request.chunk.cursorUpdate()));
-    if (conflict != null) {
-      retryOrFail(request, new RequestException(conflict.code(), conflict.detail()));
+    if (conflict == null) {
+      startAttempt(request, state, fence, List.of());
       return;
     }
-    List<CursorUpdate> updates = List.of(fence, request.chunk.cursorUpdate());
+    List<Attempt> predecessors = findDisjointPredecessors(request, state);
+    if (predecessors.isEmpty()) {
+      retryOrFail(request, new RequestException(conflict.code(), conflict.detail()));
+    } else {
+      startAttempt(request, state, fence, predecessors);
+    }
+  }
+
+  /** Returns the attempts that {@code state} lacks before the request, or none if it must wait. */
+  private List<Attempt> findDisjointPredecessors(Request request, LakeState state) {
+    CursorUpdate update = request.chunk.cursorUpdate();
+    List<Attempt> attempts =
+        attemptsByPosition.get(new Position(update.name(), update.expectedPosition()));
+    if (attempts == null || request.hasTriedEarlyLookup) {
+      return List.of();
+    }
+    List<Attempt> missing =
+        attempts.stream().filter(other -> !other.isCommittedAt(state.getLatest().id())).toList();
+    if (missing.size() > MAX_PREDECESSOR_COUNT) {
+      return List.of();
+    }
+    request.hasTriedEarlyLookup = true;
+    return missing.stream().anyMatch(other -> request.keys.mayOverlap(other.keys))
+        ? List.of()
+        : missing;
+  }
+
+  private void startAttempt(
+      Request request, LakeState state, CursorUpdate fence, List<Attempt> predecessors) {
+    CursorUpdate update = request.chunk.cursorUpdate();
     // The snapshot is read after the cursors, so it includes the commits that moved them.
-    var _ =
+    CompletableFuture<Commit> commit =
         lookups
             .lookUpVersions(request.keys, state.getLatest().id())
+            .thenCombine(awaitSuccess(predecessors), (stored, _) -> stored)
             .thenApply(stored -> RowComparison.compareRows(request.chunk, request.keys, stored))
-            .thenCompose(comparison -> commitRows(request, comparison, updates))
-            .whenCompleteAsync((commit, failure) -> finish(request, commit, failure), executor);
+            .thenCompose(comparison -> commitRows(request, comparison, List.of(fence, update)));
+    Position position = new Position(update.name(), update.position());
+    List<Attempt> attempts = new ArrayList<>(predecessors);
+    attempts.add(new Attempt(request.keys, commit));
+    // A moved fence would refuse the commit of an early successor.
+    if (fence.position().equals(fence.expectedPosition())) {
+      attemptsByPosition.put(position, attempts);
+    }
+    var _ =
+        commit.whenCompleteAsync(
+            (result, failure) -> {
+              attemptsByPosition.remove(position, attempts);
+              finish(request, result, failure);
+            },
+            executor);
+  }
+
+  /** Fails with CONFLICT if one of {@code predecessors} fails. Each awaits those before it. */
+  private CompletableFuture<Boolean> awaitSuccess(List<Attempt> predecessors) {
+    if (predecessors.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return predecessors
+        .getLast()
+        .commit
+        .handleAsync(
+            (_, failure) -> {
+              if (failure != null) {
+                throw new RequestException(ErrorCode.CONFLICT, "the previous chunk has failed");
+              }
+              return true;
+            },
+            executor);
   }
 
   private CursorUpdate createFenceUpdate(LoadChunk chunk, LakeState state) {
