@@ -3,14 +3,18 @@ package io.snaproll.query.coordinate;
 import io.snaproll.lake.Backfill;
 
 /**
- * Chooses the length of one backfill's steps, so that each is visible after about {@link
- * #TARGET_LATENCY_MILLIS}. The cost of a position is unknown: it depends on the tables, the views,
- * the machines and their other load. So each phase starts with its shortest step, and the length at
- * most doubles after each measurement. One thread owns it.
+ * Chooses the length of one backfill's steps, so that each is visible about {@link
+ * #TARGET_LATENCY_MILLIS} later than a shortest step. Under load even that waits for the events
+ * before it, which no length changes. The cost of a position is unknown: it depends on the tables,
+ * the views, the machines and their other load. So each phase starts with its shortest step, and
+ * the length at most doubles after each measurement. One thread owns it.
  */
 final class BackfillPacer {
   /** The other views wait this long behind the steps. */
   static final long TARGET_LATENCY_MILLIS = 300;
+
+  /** Beyond it, ingestion would hold the events. */
+  static final long MAX_LATENCY_MILLIS = 700;
 
   /** The last step has one rank, so that it is visible as soon as any commit. */
   static final long LAST_STEP_POSITION = Backfill.END_POSITION - 1;
@@ -20,6 +24,9 @@ final class BackfillPacer {
   private final long minLength;
   private long length;
   private long phaseIndex;
+
+  /** That of the last shortest step, or of any later step that was faster. */
+  private long baseLatencyMillis;
 
   BackfillPacer(int maxStepCount) {
     minLength = Math.ceilDiv(Backfill.PHASE_LENGTH, maxStepCount);
@@ -41,8 +48,11 @@ final class BackfillPacer {
 
   void recordStep(long startPosition, long endPosition, long latencyMillis) {
     if (startPosition / Backfill.PHASE_LENGTH == phaseIndex) {
-      long fittingLength =
-          (endPosition - startPosition) * TARGET_LATENCY_MILLIS / Math.max(1, latencyMillis);
+      long stepLength = endPosition - startPosition;
+      baseLatencyMillis =
+          stepLength <= minLength ? latencyMillis : Math.min(baseLatencyMillis, latencyMillis);
+      long targetMillis = Math.min(baseLatencyMillis + TARGET_LATENCY_MILLIS, MAX_LATENCY_MILLIS);
+      long fittingLength = stepLength * targetMillis / Math.max(1, latencyMillis);
       length = Math.clamp(fittingLength, minLength, MAX_GROWTH * length);
     }
   }

@@ -11,12 +11,14 @@ import org.junit.jupiter.api.Test;
 final class BackfillPacerTest {
   private static final int MAX_STEP_COUNT = Backfill.computeStepCount(810_000_000_000L);
   private static final long HOUR_MILLIS = 3_600_000;
+  private static final long IDLE_MILLIS = 20;
 
   @Test
   void stepsReachTheTargetLatencyAndNeverExceedIt() {
     List<Long> latencies = runBackfill(_ -> HOUR_MILLIS);
 
-    assertThat(latencies).allMatch(millis -> millis <= BackfillPacer.TARGET_LATENCY_MILLIS + 5);
+    assertThat(latencies)
+        .allMatch(millis -> millis <= IDLE_MILLIS + BackfillPacer.TARGET_LATENCY_MILLIS + 5);
     assertThat((long) latencies.size())
         .isLessThan(2 * HOUR_MILLIS / BackfillPacer.TARGET_LATENCY_MILLIS * 11 / 10);
   }
@@ -26,7 +28,8 @@ final class BackfillPacerTest {
     List<Long> latencies =
         runBackfill(position -> position < Backfill.PHASE_LENGTH ? 100 : HOUR_MILLIS);
 
-    assertThat(latencies).allMatch(millis -> millis <= BackfillPacer.TARGET_LATENCY_MILLIS + 5);
+    assertThat(latencies)
+        .allMatch(millis -> millis <= IDLE_MILLIS + BackfillPacer.TARGET_LATENCY_MILLIS + 5);
   }
 
   @Test
@@ -40,8 +43,16 @@ final class BackfillPacerTest {
   }
 
   @Test
+  void stepsGrowWhileEveryCommitTakesLongerThanTheTarget() {
+    List<Long> latencies = runBackfill(500, _ -> HOUR_MILLIS);
+
+    assertThat(latencies).allMatch(millis -> millis <= BackfillPacer.MAX_LATENCY_MILLIS + 5);
+    assertThat((long) latencies.size()).isLessThan(2 * HOUR_MILLIS / 180);
+  }
+
+  @Test
   void lastStepHasAlmostNoWork() {
-    assertThat(runBackfill(_ -> HOUR_MILLIS).getLast()).isEqualTo(20);
+    assertThat(runBackfill(_ -> HOUR_MILLIS).getLast()).isEqualTo(IDLE_MILLIS);
   }
 
   @Test
@@ -52,12 +63,17 @@ final class BackfillPacerTest {
 
   /** Returns each step's latency, given the time of a whole phase at the speed of a position. */
   private static List<Long> runBackfill(LongUnaryOperator phaseMillis) {
+    return runBackfill(IDLE_MILLIS, phaseMillis);
+  }
+
+  private static List<Long> runBackfill(long baseMillis, LongUnaryOperator phaseMillis) {
     BackfillPacer pacer = new BackfillPacer(MAX_STEP_COUNT);
     List<Long> latencies = new ArrayList<>();
     for (long position = 0, end; position < Backfill.END_POSITION; position = end) {
       end = pacer.chooseEndPosition(position);
       latencies.add(
-          20 + (end - position) * phaseMillis.applyAsLong(position) / Backfill.PHASE_LENGTH);
+          baseMillis
+              + (end - position) * phaseMillis.applyAsLong(position) / Backfill.PHASE_LENGTH);
       pacer.recordStep(position, end, latencies.getLast());
     }
     return latencies;
