@@ -1,6 +1,7 @@
 package io.snaproll.lake;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.snaproll.schema.ColumnDetails;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.RowText;
 import io.snaproll.schema.Table;
@@ -62,14 +63,20 @@ public record Erasure(
     }
 
     /**
-     * Sets each column to NULL, or to the empty text or zero if it was ever NOT NULL. A replay
-     * under that earlier schema would store a NULL as zero.
+     * Sets each column to a value that a replay under any earlier schema reproduces: the DEFAULT
+     * with which it was added, else the empty text or zero if it was ever NOT NULL, else NULL.
      */
     public void eraseRow(RowBatch rows, int rowIndex) {
       for (int index : erasure.columnIndexes) {
-        if (index < rows.table().columns().size()) {
+        if (index >= rows.table().columns().size()) {
+          continue;
+        }
+        ColumnDetails.Origin origin = rows.table().getDetails(index).origin();
+        if (origin.missingValue() != null) {
+          origin.missingValue().writeValue(rows, index, rowIndex);
+        } else {
           rows.setNull(index, rowIndex);
-          rows.nullArray(index)[rowIndex] = rows.table().getDetails(index).origin().wasNullable();
+          rows.nullArray(index)[rowIndex] = origin.wasNullable();
         }
       }
     }

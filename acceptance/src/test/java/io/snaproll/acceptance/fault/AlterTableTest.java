@@ -191,7 +191,7 @@ class AlterTableTest {
         Launcher.runToCompletion(
             SparkSubmit.buildCommand(directory, cluster.getLakeDirectory().toString(), client)));
     assertThat(readFirstItem("--tag=old")).containsExactly("1,1,0,0,null,a,b,,null");
-    assertThat(readFirstItem("--table=items")).containsExactly("1,1,0,0,null,a,b,null,3,null");
+    assertThat(readFirstItem("--table=items")).containsExactly("1,1,0,0,null,a,b,null,3,none");
   }
 
   private List<String> readFirstItem(String option) throws SQLException {

@@ -11,7 +11,6 @@ import io.snaproll.lake.PackIndex.Segment;
 import io.snaproll.lake.PackIndex.Slice;
 import io.snaproll.runtime.Interrupts;
 import io.snaproll.schema.RowBatch;
-import io.snaproll.schema.Table;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,7 +90,7 @@ public final class PackEraser {
 
   private Slice rewriteSlice(Slice slice) throws IOException {
     EventFileReader reader = openSlice(slice);
-    PackWriter writer = new PackWriter(lake, table -> countColumns(table, slice));
+    PackWriter writer = new PackWriter(lake, _ -> slice.file().columnCount());
     var groups = reader.getRowGroups().iterator();
     EventFileWriter.RowSource source =
         () -> {
@@ -99,24 +98,23 @@ public final class PackEraser {
             return false;
           }
           Interrupts.checkNotInterrupted();
-          appendErased(reader.decode(List.of(groups.next())), writer);
+          appendErased(reader.decode(List.of(groups.next())), slice.file().columnCount(), writer);
           return true;
         };
     return new Slice(
         0, writer.writeFiles(source, baseSnapshotId, randomIds.getAsLong()).getFirst());
   }
 
-  /** A file that lacked an erased column would keep giving it the value of the earlier rows. */
-  private int countColumns(Table table, Slice slice) {
-    return erasures.last().columnIndexes().stream()
-        .filter(index -> table.findMissingValue(index) != null)
-        .mapToInt(index -> index + 1)
-        .reduce(slice.file().columnCount(), Math::max);
-  }
-
-  private void appendErased(EventFileReader.Rows rows, PackWriter writer) throws IOException {
+  private void appendErased(EventFileReader.Rows rows, int columnCount, PackWriter writer)
+      throws IOException {
     long[] snapshotIds = rows.origins();
-    RowBatch batch = new RowBatch(rows.batch().table(), 0, rows.batch()::isPresent);
+    // An erased column may get a value even if it has none, and absent columns share their arrays.
+    List<Integer> erasedIndexes = erasures.last().columnIndexes();
+    RowBatch batch =
+        new RowBatch(
+            rows.batch().table(),
+            0,
+            i -> rows.batch().isPresent(i) || (i < columnCount && erasedIndexes.contains(i)));
     for (int i = 0; i < snapshotIds.length; i++) {
       int rowIndex = batch.appendRow(rows.batch(), i);
       if (isErased(rows, i)) {

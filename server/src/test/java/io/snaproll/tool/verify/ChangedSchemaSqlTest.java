@@ -3,6 +3,7 @@ package io.snaproll.tool.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.lake.Command;
+import io.snaproll.lake.Erasure;
 import io.snaproll.lake.Lake;
 import io.snaproll.schema.View;
 import java.io.IOException;
@@ -70,6 +71,36 @@ class ChangedSchemaSqlTest {
     assertThat(IntStream.range(2, 5).filter(index -> replacement.readsColumn(0, index)))
         .containsExactly(3);
     assertThat(listGroups(builder.lake, replacement)).containsExactly("6,1");
+  }
+
+  /** A replay stores the first row before it has the column, and so gives it the DEFAULT. */
+  @Test
+  void erasesAnAddedColumnToItsDefault(@TempDir Path directory) throws IOException {
+    LakeBuilder builder = new LakeBuilder(directory, DDL);
+    builder.commitEvents("{\"id\":1,\"v\":1}");
+    builder.commitPack();
+    builder.commitChange("ALTER TABLE t ADD email TEXT DEFAULT 'none', ADD phone INT");
+    long snapshotId = builder.commitEvents("{\"id\":2,\"v\":1,\"email\":\"a\",\"phone\":5}");
+
+    builder.commitErasure(new Erasure(0, List.of(3, 4), List.of(List.of("1"), List.of("2"))));
+
+    assertThat(listRows(builder.lake, snapshotId)).containsExactly("1,1,-,none,-", "2,1,-,none,-");
+  }
+
+  @Test
+  void erasureOfAColumnWithOnlyNullsChangesNoOtherColumn(@TempDir Path directory)
+      throws IOException {
+    LakeBuilder builder =
+        new LakeBuilder(
+            directory,
+            "CREATE TABLE t (id INT PRIMARY KEY, v INT NOT NULL, x INT, phone INT NOT NULL)"
+                + " WITH (version_column = 'v')");
+    builder.commitChange("ALTER TABLE t ALTER phone DROP NOT NULL");
+    long snapshotId = builder.commitEvents("{\"id\":1,\"v\":1}\n{\"id\":2,\"v\":1}");
+
+    builder.commitErasure(new Erasure(0, List.of(3), List.of(List.of("1"))));
+
+    assertThat(listRows(builder.lake, snapshotId)).containsExactly("1,1,-,0", "2,1,-,-");
   }
 
   private static List<String> listRows(Lake lake, long snapshotId) throws IOException {

@@ -7,6 +7,8 @@ import io.snaproll.ingest.parse.EventFormat;
 import io.snaproll.ingest.parse.EventParser;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitLog;
+import io.snaproll.lake.Erasure;
+import io.snaproll.lake.Erasures;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.LakeState;
@@ -16,6 +18,7 @@ import io.snaproll.lake.Proposal;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.datafile.EventReader;
 import io.snaproll.lake.datafile.MergedPackWriter;
+import io.snaproll.lake.datafile.PackEraser;
 import io.snaproll.lake.datafile.PackWriter;
 import io.snaproll.lake.datafile.SmallFiles;
 import io.snaproll.lake.datafile.SmallFiles.RequestBatch;
@@ -110,6 +113,18 @@ public final class LakeBuilder {
     }
     return commit(
         List.of(new Command.AddPack(writer.finish(snapshots, state.getLatest().id(), nextId++))));
+  }
+
+  /** Packs every event, and rewrites the packs without the values. */
+  void commitErasure(Erasure erasure) throws IOException {
+    commit(List.of(new Command.StartErasure(erasure, lake.schema().version())));
+    commit(List.of(new Command.ReportErasedBuckets(state.getErasures().count(), 1)));
+    commitPack();
+    while (state.getErasures().rewritesData()) {
+      Erasures erasures = state.getErasures();
+      var eraser = new PackEraser(lake, erasures, state.getLatest().id(), () -> nextId++);
+      commit(List.of(eraser.rewriteNextPack(state.findPack(erasures.progress() + 1))));
+    }
   }
 
   /** Merges all packs, which have one level, deletes their files and returns the snapshot id. */
