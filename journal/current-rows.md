@@ -51,6 +51,22 @@ That run missed the second from send to visible too (p99 2.4 s, at load 65 to 12
 
 A page is within the goal at any size. A whole day costs 3 us a row, so it is within 100 ms up to about 30,000 rows, and half as many through SQL.
 
+A later run loaded 10M orders of 100 days into one node (64 shards, `-Xmx6g`, 8 processors visible, load average 98 to 124), and then set the options. A seller's share was inversely proportional to its id, among 100,000.
+The backfill took 62 s, and the first Iceberg version 59 s more. The node's disk had 2.1 GB and the lake 2.7 GB, which left no room for a larger table. Each cell is the median and the slowest of 60 random days in ms,
+from one client, and every answer had the count or the sum that DuckDB computed from the input. The ingest, of 87,000 events/s for 12 s, added 1.1M orders of a later day.
+
+| rows of the day | when | first page | all rows | `SUM` in SQL |
+| --- | --- | --- | --- | --- |
+| 84 | Just after the backfill | 3, 16 | 2, 15 | 26, 2,264 (these were the node's first SQL statements) |
+| 84 | Idle | 1, 13 | 1, 6 | 2, 8 |
+| 84 | During ingest | 1, 12 | 1, 8 | 3, 9 |
+| 1,575 | Just after the backfill | 9, 19 | 7, 21 | 19, 79 |
+| 1,575 | Idle | 7, 13 | 7, 17 | 8, 18 |
+| 1,575 | During ingest | 7, 14 | 9, 18 | 10, 23 |
+| 6,021 | Just after the backfill | 8, 17 | 22, 45 | 22, 90 |
+| 6,021 | Idle | 6, 13 | 20, 33 | 19, 31 |
+| 6,021 | During ingest | 11, 25 | 32, 71 | 29, 52 |
+
 ## Wrong guesses
 
 - **An export has no row limit, so a large table is only slow.** An export that exceeds 96 MB is split by the hash of its keys, and each part scanned the whole table: quadratic. The first splits of rows now follow the shard hash.
@@ -58,6 +74,8 @@ A page is within the goal at any size. A whole day costs 3 us a row, so it is wi
   at once: 4.7 s. Parts also skip other sellers before any lookup, and the publisher reads 250,000 rows at a time instead of 500,000. Together, the export of 8.8M rows fell from about 170 s at load 120 to 42 s at load 50; they were not timed apart.
 - **The view inherits erasure.** An erasure refuses a column that a view reads at any tag, and this view reads them all.
 - **Any backfill may wait for an erasure.** The simulation found an ordinary view that waited for an erasure, which waited for a pin.
+- **A tag can have today's columns in Iceberg.** Its files lack a later column, which is then NULL even if it has a `DEFAULT`. Each Iceberg snapshot now names the schema of its own rows. The table of events uses identity
+  partitions for that, but pyiceberg 0.11.1 ignores one whose value is 0, false or empty.
 
 ## Erasure
 
