@@ -2,7 +2,6 @@ package io.snaproll.merge;
 
 import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.schema.RowBatch;
-import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
@@ -23,7 +22,7 @@ public final class DistinctKeys {
     tableId = rows.table().id();
     hashes = new long[rows.rowCount()];
     keyIndexesByRow = new int[rows.rowCount()];
-    indexesByHash = new Long2IntOpenHashMap(rows.rowCount(), Hash.FAST_LOAD_FACTOR);
+    indexesByHash = new Long2IntOpenHashMap(rows.rowCount());
     indexesByHash.defaultReturnValue(-1);
     KeyEncoder encoder = new KeyEncoder(rows.table());
     for (int i = 0; i < rows.rowCount(); i++) {
