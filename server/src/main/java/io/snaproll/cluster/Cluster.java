@@ -81,7 +81,11 @@ public final class Cluster {
             self, follower, peers, relayLinks, writeMonitor, transport::getReceiveIdleMillis);
     smallFiles =
         new SmallFileExchange(
-            transport, lake.smallFileCache(), self, () -> state().getMembership());
+            environment::monotonicMillis,
+            transport,
+            lake.smallFileCache(),
+            self,
+            () -> state().getMembership());
     proposer = new Proposer(environment, transport, follower, peers, logExecutor);
     sequencer =
         new Sequencer(

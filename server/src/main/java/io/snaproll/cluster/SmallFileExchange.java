@@ -4,6 +4,7 @@ import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
 import io.snaproll.store.ObjectCache;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -13,8 +14,8 @@ import java.util.function.Supplier;
  * without a matching copy reads the lake. Thread-safe.
  */
 public final class SmallFileExchange {
-  /** With more, the writer's link would limit a burst. */
-  private static final int MAX_RECIPIENT_COUNT = 7;
+  /** With more, the writer's link would limit a burst, and the store's links are faster. */
+  private static final long MAX_PUSHED_BYTES_PER_SECOND = 128L << 20;
 
   record FileWritten(String key, byte[] content) implements Message {
     @Override
@@ -23,13 +24,21 @@ public final class SmallFileExchange {
     }
   }
 
+  private final LongSupplier monotonicMillis;
   private final Transport transport;
   private final ObjectCache cache;
   private final Member self;
   private final Supplier<Membership> memberships;
+  private long currentSecond;
+  private long pushedBytes;
 
   SmallFileExchange(
-      Transport transport, ObjectCache cache, Member self, Supplier<Membership> memberships) {
+      LongSupplier monotonicMillis,
+      Transport transport,
+      ObjectCache cache,
+      Member self,
+      Supplier<Membership> memberships) {
+    this.monotonicMillis = monotonicMillis;
     this.transport = transport;
     this.cache = cache;
     this.self = self;
@@ -48,8 +57,17 @@ public final class SmallFileExchange {
         memberships.get().listMembers(Member.Role.MERGE).stream()
             .filter(member -> !member.equals(self) && member.region().equals(self.region()))
             .toList();
-    if (recipients.size() <= MAX_RECIPIENT_COUNT) {
+    if (tryReserveBytes((long) recipients.size() * content.length)) {
       recipients.forEach(member -> transport.send(member, new FileWritten(key, content)));
     }
+  }
+
+  private synchronized boolean tryReserveBytes(long sizeBytes) {
+    long second = Math.floorDiv(monotonicMillis.getAsLong(), 1_000);
+    pushedBytes = second == currentSecond ? pushedBytes : 0;
+    currentSecond = second;
+    boolean fits = pushedBytes + sizeBytes <= MAX_PUSHED_BYTES_PER_SECOND;
+    pushedBytes += fits ? sizeBytes : 0;
+    return fits;
   }
 }
