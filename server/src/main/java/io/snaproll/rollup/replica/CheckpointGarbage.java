@@ -63,6 +63,8 @@ final class CheckpointGarbage {
       Set<String> usedKeys = listUsedSegments(shardId, segments);
       checkSegmentsExist(shardId, usedKeys, segments, expiredSegmentKeys);
       long spareId = chooseSpareId(shardId, retention.oldestSnapshotId(), heldIds);
+      // The choice may have read a replacement, which can inherit other segments.
+      usedKeys.addAll(listUsedSegments(shardId, List.of()));
       replayFloorId = Math.min(replayFloorId, spareId);
       addExpiredCheckpoints(shardId, spareId, heldIds, erasedRollups, keys);
       // A later segment may belong to a checkpoint that is being written.

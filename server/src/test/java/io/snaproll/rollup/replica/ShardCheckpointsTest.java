@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.snaproll.common.CorruptDataException;
@@ -421,6 +422,33 @@ class ShardCheckpointsTest {
     assertThat(garbage.listExpiredKeys(createRetention(60, 10), Set.of(), Long.MAX_VALUE))
         .filteredOn(key -> key.startsWith("rollups/"))
         .containsExactly(replacedKey);
+  }
+
+  @Test
+  void keepsTheInheritedSegmentsOfACheckpointThatWasReplacedToCoverAHold() throws IOException {
+    writeEveryTenthCheckpoint(60);
+    Checkpoint covering = fixture.checkpoints.findKnown(0, 20);
+    List<SegmentReference> ownSegments =
+        covering.segments().stream()
+            .filter(segment -> SegmentKey.tryParse(segment.key()).checkpointId() == 20)
+            .toList();
+    assertThat(ownSegments).hasSizeLessThan(covering.segments().size());
+    for (long id = 10; id <= 40; id += 10) {
+      fixture.lake.store().delete(ShardCheckpoints.getKey(0, id));
+    }
+    fixture.checkpoints.write(
+        new Checkpoint(covering.lakeId(), 0, 20, 20, covering.schemaVersion(), ownSegments, null),
+        ChangeFeed.END_OF_LOG);
+    CheckpointGarbage garbage = new CheckpointGarbage(fixture.lake);
+    Retention retention = createRetention(60, 15);
+    assertThat(garbage.listExpiredKeys(retention, Set.of(), Long.MAX_VALUE)).isEmpty();
+
+    fixture.lake.store().delete(ShardCheckpoints.getKey(0, 20));
+    fixture.checkpoints.write(covering, ChangeFeed.END_OF_LOG);
+
+    assertThat(garbage.listExpiredKeys(retention, Set.of(), Long.MAX_VALUE))
+        .isNotEmpty()
+        .doesNotContainAnyElementsOf(Lists.transform(covering.segments(), SegmentReference::key));
   }
 
   @Test
