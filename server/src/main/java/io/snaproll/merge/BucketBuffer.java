@@ -2,6 +2,7 @@ package io.snaproll.merge;
 
 import io.snaproll.cluster.LogFollower;
 import io.snaproll.lake.Lake;
+import io.snaproll.lake.Member;
 import io.snaproll.runtime.Environment;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -159,8 +160,26 @@ final class BucketBuffer {
         && !isFull()
         && environment.monotonicMillis() - (isTrimmed ? 0 : extraDelayMillis)
             >= nextLakeReadMillis) {
-      readLake(end, needsLake());
+      if (isTrimmed || !areOwnersMergingNextSnapshot()) {
+        readLake(end, needsLake());
+      } else {
+        delayLakeRead();
+      }
     }
+  }
+
+  /**
+   * The lake cannot have that snapshot then. When the buckets are slow, listings by every
+   * subscription would overload the store, and so slow the commits too.
+   */
+  private boolean areOwnersMergingNextSnapshot() {
+    List<Member> owners = context.bucketOwners().listLiveOwners(bucketId);
+    return owners.size() == context.bucketOwners().getOwnerIds(bucketId).size()
+        && owners.stream()
+                .mapToLong(owner -> context.peers().getMergeProgress(owner).getSnapshotId(bucketId))
+                .max()
+                .orElse(-1)
+            == end.snapshotId() - 1;
   }
 
   /** A miss proves a gap only if the position had been trimmed before the listing began. */

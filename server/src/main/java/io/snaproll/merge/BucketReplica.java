@@ -9,6 +9,7 @@ import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Erasures;
 import io.snaproll.lake.Member;
+import io.snaproll.lake.Membership;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.LostRunException;
@@ -69,8 +70,13 @@ final class BucketReplica {
   private final AtomicBoolean isLargeCompactionQueued = new AtomicBoolean();
 
   private int bucketCount;
+  private @Nullable Membership membership;
   private long bufferBytes;
   private ChangePosition durableEnd;
+
+  /** The lake has the changes up to here, also those that the other replica has written. */
+  private ChangePosition loggedEnd;
+
   private MergeState mergeState = MergeState.FINISHED;
 
   /** The end of the last range that had an oversized chunk; see {@link Changes#isOversized}. */
@@ -108,7 +114,12 @@ final class BucketReplica {
     merger =
         isOperator()
             ? new OperatorMerger(
-                context.lake(), context.environment(), context.backfillSteps(), bucketId, index)
+                context.lake(),
+                context.environment(),
+                context::computeReplicaLimits,
+                context.backfillSteps(),
+                bucketId,
+                index)
             : new BucketMerger(
                 context.lake(), context.backfillSteps(), bucketId, index, staleEventCount);
     changeLog = new ChangeLog(context.lake(), bucketId);
@@ -117,14 +128,15 @@ final class BucketReplica {
         isOperator() ? context.lake().getBucketLayout().getStartSnapshotId(bucketId) : 0;
     tail = new ChangeTail(bucketId, Math.max(index.getSnapshotId(), emptySnapshotId));
     durableEnd = tail.getStart();
+    loggedEnd = durableEnd;
     oversizedEnd = durableEnd;
     splitter = new BucketSplitter(context, bucketId);
     updateBucketCount();
-    nextFlushMillis = computeNextMillis(getFlushIntervalMillis());
+    nextFlushMillis = computeNextFlushMillis();
     nextCheckpointMillis =
         generation.isPending()
             ? Long.MIN_VALUE
-            : computeNextMillis(context.checkpointIntervalMillis());
+            : computeNextMillis(context.checkpointIntervalMillis(), 0);
     missingBytes = index.getMissingBytes();
     if (missingBytes > 0) {
       LOG.atInfo()
@@ -196,6 +208,13 @@ final class BucketReplica {
   /** A subscriber needs changes that no other replica and no segment has. */
   void recordWaitingSubscriber() {
     hasWaitingSubscriber = true;
+  }
+
+  /** Records that the lake has a new segment from {@code start} to {@code end}. */
+  void recordSegment(ChangePosition start, ChangePosition end) {
+    if (!loggedEnd.isBefore(start) && loggedEnd.isBefore(end)) {
+      loggedEnd = end;
+    }
   }
 
   boolean hasWaitingSubscriber() {
@@ -380,7 +399,7 @@ final class BucketReplica {
         && pendingCompactionCount < MAX_PENDING_COMPACTION_COUNT
         && isFlushDue(nowMillis)) {
       flushing = true;
-      nextFlushMillis = computeNextMillis(getFlushIntervalMillis());
+      nextFlushMillis = computeNextFlushMillis();
       unsealedChangeBytes = 0;
       ChangeRange range = requireNonNull(tail.read(durableEnd, Long.MAX_VALUE));
       if (hasUnfinishedMerge()) {
@@ -399,7 +418,7 @@ final class BucketReplica {
     if (context.purpose() == MergeContext.Purpose.LIVE
         && !checkpointing
         && nowMillis >= nextCheckpointMillis) {
-      nextCheckpointMillis = computeNextMillis(context.checkpointIntervalMillis());
+      nextCheckpointMillis = computeNextMillis(context.checkpointIntervalMillis(), 0);
       List<Member> owners = context.bucketOwners().listHealthyOwners(bucketId);
       // The first checkpoint of a new bucket uploads every run.
       boolean awaitsDownload =
@@ -437,12 +456,15 @@ final class BucketReplica {
     return context.lake().catalog().getErasures();
   }
 
+  @SuppressWarnings("ReferenceEquality") // An equal membership only costs a computation.
   private void updateBucketCount() {
     BucketLayout layout = context.lake().getBucketLayout();
     int newCount = layout.countBuckets() + layout.countOperatorBuckets();
-    if (newCount != bucketCount) {
+    Membership current = context.log().getState().getMembership();
+    if (newCount != bucketCount || current != membership) {
       bucketCount = newCount;
-      bufferBytes = BufferLimits.of(context.environment(), context.lake()).replicaBytes();
+      membership = current;
+      bufferBytes = context.computeReplicaLimits().replicaBytes();
     }
   }
 
@@ -469,15 +491,21 @@ final class BucketReplica {
   }
 
   /** Each bucket has a phase of its own in the interval, which spreads the work over time. */
-  private long computeNextMillis(long intervalMillis) {
-    long phaseMillis = intervalMillis * bucketId / bucketCount;
+  private long computeNextMillis(long intervalMillis, long offsetMillis) {
+    long phaseMillis = offsetMillis + intervalMillis * bucketId / bucketCount;
     long nowMillis = context.getNowMillis();
     return nowMillis + intervalMillis - Math.floorMod(nowMillis - phaseMillis, intervalMillis);
   }
 
-  /** A checkpoint holds only flushed rows, so flushes are at least as frequent. */
-  private long getFlushIntervalMillis() {
-    return Math.min(FLUSH_INTERVAL_MILLIS, context.checkpointIntervalMillis());
+  /**
+   * A checkpoint holds only flushed rows, so flushes are at least as frequent. The owners take
+   * turns, or both would write the same changes at once.
+   */
+  private long computeNextFlushMillis() {
+    long intervalMillis = Math.min(FLUSH_INTERVAL_MILLIS, context.checkpointIntervalMillis());
+    boolean isSecondOwner =
+        context.bucketOwners().getOwnerIds(bucketId).indexOf(context.self().nodeId()) > 0;
+    return computeNextMillis(intervalMillis, isSecondOwner ? intervalMillis / 2 : 0);
   }
 
   private long countFlushableBytes() {
@@ -513,7 +541,9 @@ final class BucketReplica {
       flushing = false;
       return;
     }
-    ChangeRange published = range.selectAfter(generation.findStartSnapshotId());
+    // The last snapshot is written in any case, so a segment ends where each run does.
+    long loggedId = Math.min(loggedEnd.snapshotId(), range.end().snapshotId() - 1) - 1;
+    ChangeRange published = range.selectAfter(Math.max(generation.findStartSnapshotId(), loggedId));
     IoTask.submit(
         context.flushExecutor(),
         context.coordinator(),
@@ -523,6 +553,10 @@ final class BucketReplica {
           }
           return () -> {
             durableEnd = range.end();
+            recordSegment(range.start(), range.end());
+            if (published != null) {
+              announceSegment(published);
+            }
             onDurable.run();
           };
         },
@@ -530,6 +564,16 @@ final class BucketReplica {
           context.failureLog().report("write the change log of bucket " + bucketId, failure);
           context.scheduleRetry(() -> writeSegment(range, onDurable));
         });
+  }
+
+  private void announceSegment(ChangeRange range) {
+    for (Member owner : context.bucketOwners().listLiveOwners(bucketId)) {
+      if (!owner.equals(context.self())) {
+        context
+            .transport()
+            .send(owner, new ChangeMessages.SegmentWritten(bucketId, range.start(), range.end()));
+      }
+    }
   }
 
   private void writeIndex(long snapshotId) {

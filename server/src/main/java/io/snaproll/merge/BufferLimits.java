@@ -25,15 +25,21 @@ record BufferLimits(
   private static final long MAX_SCALED_HEAP_BYTES = 3L << 30;
 
   static BufferLimits of(Environment environment, Lake lake) {
+    return of(environment, lake, 1);
+  }
+
+  /** Returns the limits of a node that has a replica of one in {@code shareDivisor} buckets. */
+  static BufferLimits of(Environment environment, Lake lake, int shareDivisor) {
+    long replicaHeapBytes = environment.heapBytes() / 32 * shareDivisor;
     BucketLayout layout = lake.getBucketLayout();
     int bucketCount = layout.countBuckets() + layout.countOperatorBuckets();
     long heapBytes = Math.min(MAX_SCALED_HEAP_BYTES, environment.heapBytes());
     return new BufferLimits(
-        Math.min(lake.thresholds().replicaBytes(), environment.heapBytes() / 32 / bucketCount),
+        Math.min(lake.thresholds().replicaBytes(), replicaHeapBytes / bucketCount),
         Math.min(lake.thresholds().subscriptionBytes(), heapBytes / 64 / bucketCount),
         heapBytes / 64,
         environment.heapBytes() / 32,
-        environment.heapBytes() / 32 / Math.max(1, layout.countOperatorBuckets()));
+        replicaHeapBytes / Math.max(1, layout.countOperatorBuckets()));
   }
 
   /** Returns the size beyond which the events of a snapshot are merged from a local file. */

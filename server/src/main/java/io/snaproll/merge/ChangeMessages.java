@@ -70,6 +70,10 @@ final class ChangeMessages {
     }
   }
 
+  /** Tells the other owners of a bucket that they need not write these changes to the lake. */
+  record SegmentWritten(int bucketId, ChangePosition start, ChangePosition end)
+      implements Message {}
+
   /** Asks a merge node for its part of a {@link SnapshotSums}. */
   record BuildSums(long snapshotId) implements Message {}
 

@@ -10,6 +10,7 @@ import io.snaproll.cluster.Transport;
 import io.snaproll.lake.BackfillSteps;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
+import io.snaproll.lake.Membership;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.FailureLog;
@@ -197,6 +198,17 @@ record MergeContext(
     return !peers.getServeProgress(self).hasCaughtUp()
         && !log.getState().getMembership().getShardIds(self.nodeId()).isEmpty()
         && countRestoredOwners(bucketId) > 0;
+  }
+
+  /** Any thread may call it. */
+  BufferLimits computeReplicaLimits() {
+    Membership membership = log.getState().getMembership();
+    int placedCount = membership.getBucketIds(self.nodeId()).cardinality();
+    // A node also keeps the replicas that it hands over; one without any may merge all buckets.
+    return purpose == Purpose.LIVE && placedCount > 0
+        ? BufferLimits.of(
+            environment, lake, Math.max(1, membership.bucketOwners().size() / (2 * placedCount)))
+        : BufferLimits.of(environment, lake);
   }
 
   long getNowMillis() {

@@ -109,6 +109,9 @@ public final class MergeService implements AutoCloseable {
             ChangeMessages.BuildSums.class,
             executor,
             (_, request) -> sumBuilder.handleRequest(request.snapshotId()));
+    cluster
+        .transport()
+        .register(ChangeMessages.SegmentWritten.class, executor, this::recordSegment);
     cluster.transport().register(OperatorSizes.FetchOperatorSizes.class, executor, this::sendSizes);
   }
 
@@ -214,6 +217,14 @@ public final class MergeService implements AutoCloseable {
       bucket.regenerate(request.position());
     } else {
       regenerator.handleRequest(request);
+    }
+  }
+
+  private void recordSegment(Member sender, ChangeMessages.SegmentWritten segment) {
+    Bucket bucket = findPublisher(segment.bucketId(), segment.start().snapshotId());
+    BucketReplica replica = bucket == null ? null : bucket.findReplica();
+    if (replica != null) {
+      replica.recordSegment(segment.start(), segment.end());
     }
   }
 

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ final class OperatorMerger implements Merger {
 
   private final Lake lake;
   private final Environment environment;
+  private final Supplier<BufferLimits> limits;
   private final int bucketId;
   private final int stageNumber;
   private final int destinationId;
@@ -45,9 +47,15 @@ final class OperatorMerger implements Merger {
   private volatile OperatorSizes.@Nullable BucketSizes sizes;
 
   OperatorMerger(
-      Lake lake, Environment environment, BackfillSteps steps, int bucketId, KeyIndex index) {
+      Lake lake,
+      Environment environment,
+      Supplier<BufferLimits> limits,
+      BackfillSteps steps,
+      int bucketId,
+      KeyIndex index) {
     this.lake = lake;
     this.environment = environment;
+    this.limits = limits;
     this.bucketId = bucketId;
     stageNumber = lake.getBucketLayout().getStage(bucketId);
     destinationId = BucketLayout.toDestinationId(bucketId, lake.config().shardCount());
@@ -91,9 +99,7 @@ final class OperatorMerger implements Merger {
       changeIndex = 0;
     }
     chunks = isFinished() ? null : writer;
-    if (chunks != null
-        && entries.getOverlay().estimateHeapBytes()
-            > BufferLimits.of(environment, lake).replicaBytes()) {
+    if (chunks != null && entries.getOverlay().estimateHeapBytes() > limits.get().replicaBytes()) {
       entries.getOverlay().moveToRun(environment.temporaryDirectory());
     }
     return writer.takeRange();
@@ -163,7 +169,7 @@ final class OperatorMerger implements Merger {
     erasedViews = isWithinSnapshot ? previous : previous.withCurrentPurges();
     if (stage == null || schema.version() != schemaVersion || !erasedViews.equals(previous)) {
       schemaVersion = schema.version();
-      long cacheBytes = BufferLimits.of(environment, lake).cacheBytes();
+      long cacheBytes = limits.get().cacheBytes();
       stage =
           new Stage(
               schema.views().stream().filter(view -> !erasedViews.contains(schema, view)).toList(),

@@ -93,6 +93,66 @@ final class MergeServiceTest {
   }
 
   @Test
+  void replicasTakeTurnsInWritingTheChangeLog() throws IOException {
+    MergeFixture fixture = new MergeFixture(4, "a", "b");
+    List<Long> snapshotIds = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      snapshotIds.add(fixture.commitRandomRows(20));
+      fixture.cluster.runFor(500);
+    }
+    fixture.cluster.runFor(TAIL_EXPIRY_MILLIS);
+
+    List<String> keys = fixture.store.list("changelog/0/");
+    assertThat(snapshotIds.subList(0, snapshotIds.size() - 1))
+        .allSatisfy(id -> assertThat(keys).filteredOn(key -> hasSnapshot(key, id)).hasSize(1));
+    fixture.cluster.kill("a");
+    fixture.cluster.kill("b");
+    Subscriber subscriber = fixture.new Subscriber(ALL_SHARD_IDS, 1);
+    fixture.cluster.waitUntil(() -> subscriber.getSnapshotId() >= snapshotIds.getLast());
+  }
+
+  @Test
+  void replicaWritesTheChangesThatAnAnnouncedSegmentDoesNotContinue() throws IOException {
+    MergeFixture fixture = new MergeFixture(4, "a");
+    long skippedId = fixture.commitRandomRows(20);
+    long snapshotId = fixture.commitRandomRows(20);
+    fixture.client.send(
+        getNode(fixture, "a").cluster.self(),
+        new ChangeMessages.SegmentWritten(
+            0, ChangePosition.startOf(snapshotId), ChangePosition.startOf(snapshotId + 1)));
+    fixture.cluster.runFor(TAIL_EXPIRY_MILLIS);
+    assertThat(new ChangeLog(fixture.lake, 0).hasSnapshot(skippedId)).isTrue();
+  }
+
+  @Test
+  void listsNoChangeLogWhileAllOwnersLackTheSnapshot() throws IOException {
+    MergeFixture fixture = createHistory("a", "b");
+    Node merger = getNode(fixture, "a");
+    List<String> changeLogKeys = new ArrayList<>();
+    fixture.cluster.mergeStoreInterceptor =
+        (_, key) -> {
+          failIf(key.startsWith("data/"));
+          if (key.startsWith("changelog/")) {
+            changeLogKeys.add(key);
+          }
+        };
+    ChangeFeed.Subscription subscription =
+        merger.feed.subscribe(
+            ALL_SHARD_IDS,
+            fixture.getLatestSnapshotId() + 1,
+            merger.createExecutor("subscriber", 1),
+            () -> {});
+    fixture.commitRandomRows(20);
+    fixture.cluster.runFor(3_000);
+    assertThat(changeLogKeys).isEmpty();
+
+    fixture.cluster.kill("b");
+    fixture.cluster.waitUntil(() -> !changeLogKeys.isEmpty());
+    fixture.cluster.mergeStoreInterceptor = (_, _) -> {};
+    fixture.cluster.waitUntil(subscription::canPoll);
+  }
+
+  @Test
   void reportsGapAndRewindsOneReplicaOnce() throws IOException {
     MergeFixture fixture = createHistory("a", "b");
     fixture.store.list("changelog/1/").forEach(key -> fixture.store.put(key, new byte[20]));
@@ -323,6 +383,11 @@ final class MergeServiceTest {
     }
     fixture.cluster.runFor(TAIL_EXPIRY_MILLIS);
     return fixture;
+  }
+
+  private static boolean hasSnapshot(String segmentKey, long snapshotId) {
+    String[] bounds = segmentKey.substring(segmentKey.lastIndexOf('/') + 1).split("[.-]", -1);
+    return Long.parseLong(bounds[2]) <= snapshotId && snapshotId <= Long.parseLong(bounds[0]);
   }
 
   private static Row createRow(long version, boolean deleted) {

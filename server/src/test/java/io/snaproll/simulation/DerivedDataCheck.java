@@ -2,6 +2,9 @@ package io.snaproll.simulation;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.common.primitives.Longs;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.common.Json;
@@ -37,6 +40,7 @@ final class DerivedDataCheck implements Storage.Listener {
   private final History history;
   private final Storage storage;
   private final Set<Position> segmentEnds = new HashSet<>();
+  private final Map<Integer, RangeSet<Long>> loggedChunksByBucketId = new HashMap<>();
   private final Map<String, JsonNode> manifests = new HashMap<>();
   private final List<Machine> machines;
 
@@ -63,11 +67,12 @@ final class DerivedDataCheck implements Storage.Listener {
   @Override
   public void onDurable(String key, byte[] content) {
     if (key.startsWith("changelog/")) {
-      segmentEnds.add(Position.parse(key));
+      addSegment(key);
     } else if (key.startsWith("index/generation-") && key.contains("/manifests/")) {
       checkGenerationCheckpoint(key);
     } else if (key.startsWith("index/") && key.contains("/manifests/")) {
       scheduler.check(hasSegment(Position.parse(key)), "%s is ahead of the change log", key);
+      checkContinuity(key, Position.parse(key), 0);
     } else if (key.startsWith("checkpoints/")) {
       try {
         manifests.put(key, Json.decode(CHECKPOINT_FORMAT, key, content, JsonNode.class));
@@ -88,13 +93,47 @@ final class DerivedDataCheck implements Storage.Listener {
         !isPublished || rebuild.hasRetired(generationId) || hasSegment(end),
         "%s is ahead of the change log",
         key);
+    if (isPublished && !rebuild.hasRetired(generationId)) {
+      checkContinuity(key, end, rebuild.switchSnapshotId());
+    }
+  }
+
+  private void addSegment(String key) {
+    Position end = Position.parse(key);
+    segmentEnds.add(end);
+    String[] bounds = key.substring(key.lastIndexOf('/') + 1).split("[.-]", -1);
+    loggedChunksByBucketId
+        .computeIfAbsent(end.bucketId(), _ -> TreeRangeSet.create())
+        .add(
+            Range.closedOpen(
+                toChunkId(Long.parseLong(bounds[2]), Integer.parseInt(bounds[3])),
+                toChunkId(end.snapshotId() + 1, Integer.parseInt(bounds[1]))));
+  }
+
+  /** A replica leaves out what the other has written, and together they must leave no hole. */
+  private void checkContinuity(String key, Position end, long publishStartId) {
+    long startId =
+        Math.max(publishStartId, history.getBucketLayout().getStartSnapshotId(end.bucketId()));
+    if (startId < end.snapshotId()) {
+      RangeSet<Long> chunkIds = loggedChunksByBucketId.get(end.bucketId());
+      scheduler.check(
+          chunkIds != null
+              && chunkIds.encloses(
+                  Range.closedOpen(toChunkId(startId + 1, 0), toChunkId(end.snapshotId() + 1, 0))),
+          "%s follows a hole in the change log",
+          key);
+    }
+  }
+
+  private static long toChunkId(long snapshotId, int chunkIndex) {
+    return (snapshotId << Integer.SIZE) + chunkIndex;
   }
 
   @Override
   public void onDeleted(String key) {
     if (key.startsWith("changelog/")) {
       // A segment can expire between its write and its sync.
-      segmentEnds.add(Position.parse(key));
+      addSegment(key);
     } else if (key.startsWith("checkpoints/") && !damaged) {
       checkCheckpointDeletion(key);
     }
