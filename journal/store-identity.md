@@ -101,10 +101,19 @@ The announcements stay: they stop a node that passed by silence, once it hears t
 **Throttling.** I feared that challenges would feed an overload, since a throttled store delays the renewals. They therefore share the spaced checks. Three nodes on a store that accepts 30 requests a second sent 2.7 requests for each accepted one, in two runs with the challenges and two without.
 `ThrottledClusterTest` sees 1.3, because its nodes renew no sentinels, so that a check is one request.
 
+**A slow store.** That throttled store refused requests quickly, and one that is slow did feed itself. With [five empty readers](empty-readers-stop-commits.md) on a link of 0.7 MB/s, every renewal outlasted the 4 s, and so did the challenge that followed. Each write of a commit then waited for a new challenge.
+A sentinel now lasts for ten of its own requests, between 4 and 20 s. The request time is the shorter of its write and its read-back, so one pause does not extend it. The longest time between commits, at load averages of 130 to 380:
+
+| release 3 | a fixed 4 s | ten requests |
+| --- | --- | --- |
+| 6.9 s | 15.5, 14.6 and 19.5 s | 4.8 and 4.7 s |
+
+In all of them the leadership moved about 20 times in 100 s, because each leader finds the lake too slow. That is open.
+
 ## What remains
 
 - On S3 the writes in flight at the switch reach the copy. They are not acknowledged.
 - An endpoint that sends concurrent requests to different stores can pass a check on one and write to the other. No S3 request
   is conditional on another object.
-- A clone that keeps the fingerprint is not recognized if it is under 4 s old, or if it was taken during a gap and no peer answers.
+- A clone that keeps the fingerprint is not recognized if it is under 4 s old (on a slow store, up to 20 s), or if it was taken during a gap and no peer answers.
 - The replica label was tested by adding the header at a proxy, not with real bucket replication.

@@ -88,7 +88,7 @@ public final class BoundStore implements ObjectStore {
     this.fingerprintKey = fingerprintKey;
     this.latency = latency;
     sentinels = new Sentinels(store, clockMillis);
-    gaps = new RenewalGaps(store, sentinels, () -> RequestThreads.awaitResult(startCheck(0)));
+    gaps = new RenewalGaps(sentinels, () -> RequestThreads.awaitResult(startCheck(0)));
     fingerprint = store.readFingerprint(fingerprintKey);
   }
 

@@ -23,7 +23,6 @@ final class RenewalGaps {
     }
   }
 
-  private final ObjectStore store;
   private final Sentinels sentinels;
   private final StoreRequest<Boolean> identityCheck;
   private final ScheduledThreadPoolExecutor executor =
@@ -33,8 +32,7 @@ final class RenewalGaps {
   private volatile boolean isRefusedByPeers;
   private Future<Boolean> lastChallenge = CompletableFuture.completedFuture(true);
 
-  RenewalGaps(ObjectStore store, Sentinels sentinels, StoreRequest<Boolean> identityCheck) {
-    this.store = store;
+  RenewalGaps(Sentinels sentinels, StoreRequest<Boolean> identityCheck) {
     this.sentinels = sentinels;
     this.identityCheck = identityCheck;
     executor.prestartCoreThread();
@@ -67,15 +65,15 @@ final class RenewalGaps {
     if (!identityCheck.send()) {
       return false;
     }
-    Sentinels.Own challenge;
+    Sentinels.Own written;
     try {
-      challenge = sentinels.writeChallenge();
+      written = sentinels.writeChallenge();
     } catch (IOException e) {
       throw new UnwritableStoreException(e);
     }
-    String key = Objects.requireNonNull(challenge.key());
-    Future<Presence> answer = peerStores.findSentinel(key);
-    if (!identityCheck.send() || store.get(key) == null) {
+    Future<Presence> answer = peerStores.findSentinel(Objects.requireNonNull(written.key()));
+    Sentinels.Own challenge = identityCheck.send() ? sentinels.readBack(written) : null;
+    if (challenge == null) {
       return false;
     }
     Presence presence = RequestThreads.awaitResult(answer);

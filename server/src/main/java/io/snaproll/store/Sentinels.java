@@ -31,6 +31,14 @@ final class Sentinels {
   /** An own sentinel that is older is a gap. So this is also the age of a clone that can pass. */
   static final long MAX_AGE_MILLIS = 4_000;
 
+  /**
+   * A challenge and the next renewal take about seven requests. So on a slow store a sentinel lasts
+   * for this many, up to {@link #MAX_SLOW_AGE_MILLIS}; otherwise each challenge would end in a gap.
+   */
+  private static final int MAX_AGE_REQUEST_COUNT = 10;
+
+  static final long MAX_SLOW_AGE_MILLIS = 20_000;
+
   /** A backup program fails on an object that it listed and cannot read, so deletions are rare. */
   static final int RENEWALS_PER_DELETION = 30;
 
@@ -42,8 +50,16 @@ final class Sentinels {
   /** The last group of a UUID's text holds the number. */
   private static final int NUMBER_LENGTH = 12;
 
-  /** {@code millis} precedes the write of {@code key}; {@code gapCount} counts the ended gaps. */
-  record Own(@Nullable String key, long millis, long gapCount) {}
+  /**
+   * @param millis precedes the write of {@code key}
+   * @param requestMillis the shorter of that write and its read-back, which one pause cannot extend
+   * @param gapCount counts the ended gaps
+   */
+  record Own(@Nullable String key, long millis, long requestMillis, long gapCount) {
+    long getMaxAgeMillis() {
+      return Math.clamp(MAX_AGE_REQUEST_COUNT * requestMillis, MAX_AGE_MILLIS, MAX_SLOW_AGE_MILLIS);
+    }
+  }
 
   private final ObjectStore store;
   private final LongSupplier clockMillis;
@@ -60,13 +76,13 @@ final class Sentinels {
   Sentinels(ObjectStore store, LongSupplier clockMillis) {
     this.store = store;
     this.clockMillis = clockMillis;
-    own = new AtomicReference<>(new Own(null, 0, 0));
+    own = new AtomicReference<>(new Own(null, 0, 0, 0));
   }
 
   boolean hasGap() {
     Own current = Objects.requireNonNull(own.get());
     return current.key() != null
-        && Math.abs(clockMillis.getAsLong() - current.millis()) > MAX_AGE_MILLIS;
+        && Math.abs(clockMillis.getAsLong() - current.millis()) > current.getMaxAgeMillis();
   }
 
   long getGapCount() {
@@ -78,9 +94,17 @@ final class Sentinels {
     // A clone may have the number that was unconfirmed when the gap began.
     nextNumber.incrementAndGet();
     String key = KEY_PREFIX + UUID.randomUUID();
-    Own challenge = new Own(key, clockMillis.getAsLong(), getGapCount() + 1);
-    store.put(key, new byte[0]);
-    return challenge;
+    return write(store, key, getGapCount() + 1);
+  }
+
+  /** Returns null if the store lacks the sentinel that was {@code written}. */
+  @Nullable Own readBack(Own written) throws IOException {
+    long startMillis = clockMillis.getAsLong();
+    if (store.get(Objects.requireNonNull(written.key())) == null) {
+      return null;
+    }
+    long requestMillis = Math.min(written.requestMillis(), clockMillis.getAsLong() - startMillis);
+    return new Own(written.key(), written.millis(), requestMillis, written.gapCount());
   }
 
   void adoptChallenge(Own challenge) {
@@ -89,7 +113,12 @@ final class Sentinels {
 
   /** The wait for the peers must not count as the next gap. */
   void adoptUnansweredChallenge(Own challenge) {
-    own.set(new Own(challenge.key(), clockMillis.getAsLong(), challenge.gapCount()));
+    own.set(
+        new Own(
+            challenge.key(),
+            clockMillis.getAsLong(),
+            challenge.requestMillis(),
+            challenge.gapCount()));
   }
 
   /** Returns false if the store is a clone that is older than this process's newest sentinel. */
@@ -127,18 +156,15 @@ final class Sentinels {
    * @param checkedStore fails a write that may have reached a copy
    */
   @Nullable String writeNext(ObjectStore checkedStore) throws IOException {
-    long gapCount = getGapCount();
-    long startMillis = clockMillis.getAsLong();
     String key = KEY_PREFIX + new UUID(writerId, nextNumber.get());
-    checkedStore.put(key, new byte[0]);
+    Own next = readBack(write(checkedStore, key, getGapCount()));
     // A sentinel that went to a copy just before the path was pointed back would fail every check.
-    if (store.get(key) == null) {
+    if (next == null) {
       return null;
     }
     renewalCount++;
     nextNumber.incrementAndGet();
-    own.updateAndGet(
-        current -> current.gapCount() == gapCount ? new Own(key, startMillis, gapCount) : current);
+    own.updateAndGet(current -> current.gapCount() == next.gapCount() ? next : current);
     ownKeys.add(key);
     return key;
   }
@@ -164,6 +190,12 @@ final class Sentinels {
         store.delete(key);
       }
     }
+  }
+
+  private Own write(ObjectStore target, String key, long gapCount) throws IOException {
+    long startMillis = clockMillis.getAsLong();
+    target.put(key, new byte[0]);
+    return new Own(key, startMillis, clockMillis.getAsLong() - startMillis, gapCount);
   }
 
   private static boolean isNewer(String key, @Nullable String current) {

@@ -243,6 +243,51 @@ class BoundStoreTest {
   }
 
   @Test
+  void slowRenewalsAreNoGap() throws IOException {
+    BoundStore store = bindToSlowStore();
+
+    for (int index = 0; index < 3; index++) {
+      store.renewSentinel();
+    }
+
+    assertThat(challengeCount).hasValue(0);
+  }
+
+  @Test
+  void cloneOfASlowStoreIsRefusedAfterALongerGap() throws IOException {
+    BoundStore store = bindToSlowStore();
+    clockMillis.addAndGet(Sentinels.MAX_SLOW_AGE_MILLIS - Sentinels.MAX_AGE_MILLIS);
+    cloneDuringGap();
+
+    assertThatIOException()
+        .isThrownBy(() -> store.putIfAbsent("log/1", CONTENT))
+        .withMessageContaining("no longer the store");
+  }
+
+  @Test
+  void pauseWithinARenewalIsNotTakenForASlowStore() throws IOException {
+    AtomicBoolean pauses = new AtomicBoolean();
+    Thread testThread = Thread.currentThread();
+    BoundStore store =
+        bindWithPeer(
+            new InterceptedStore(
+                linked,
+                (operation, _) -> {
+                  if (operation.equals("get")
+                      && Thread.currentThread().equals(testThread)
+                      && pauses.getAndSet(false)) {
+                    cloneDuringGap();
+                  }
+                }));
+    pauses.set(true);
+    store.renewSentinel();
+
+    assertThatIOException()
+        .isThrownBy(() -> store.putIfAbsent("log/1", CONTENT))
+        .withMessageContaining("no longer the store");
+  }
+
+  @Test
   void lastSurvivorContinuesAfterOneChallenge() throws IOException {
     BoundStore store = bindWithPeer(linked);
     peerIsSilent.set(true);
@@ -323,6 +368,16 @@ class BoundStoreTest {
     cloneDuringGap();
     original.putIfAbsent("log/1", CONTENT);
     return store;
+  }
+
+  /** The write and the read-back of each renewal take 1.5 s. Checks run on other threads. */
+  private BoundStore bindToSlowStore() throws IOException {
+    Thread testThread = Thread.currentThread();
+    return bindWithPeer(
+        new InterceptedStore(
+            linked,
+            (_, _) ->
+                clockMillis.addAndGet(Thread.currentThread().equals(testThread) ? 1_500 : 0)));
   }
 
   private void cloneDuringGap() throws IOException {
