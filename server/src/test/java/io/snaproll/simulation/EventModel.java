@@ -137,6 +137,33 @@ final class EventModel {
             restatementBudget));
   }
 
+  /** Draws the types and nullability of the tables' columns, and each view's {@link DrawnQuery}. */
+  static SchemaDefinition drawSchema(Scheduler scheduler, int restatementBudget) {
+    StringBuilder tables = new StringBuilder();
+    StringBuilder views = new StringBuilder();
+    for (int tableId = 0; tableId < VIEW_NAMES.size(); tableId++) {
+      String name = VIEW_NAMES.get(tableId);
+      tables.append(
+          "CREATE TABLE %s (id %s PRIMARY KEY, version %s NOT NULL, seller_id %s %s, day DATE %s, cents BIGINT %s) WITH (version_column = 'version');"
+              .formatted(
+                  name.replace("_daily", ""),
+                  scheduler.drawElement(List.of("INTEGER", "BIGINT")),
+                  scheduler.drawElement(List.of("INTEGER", "BIGINT")),
+                  scheduler.drawElement(List.of("SMALLINT", "INTEGER", "BIGINT")),
+                  drawNullability(scheduler),
+                  drawNullability(scheduler),
+                  drawNullability(scheduler)));
+      views.append(
+          ViewModel.draw(scheduler, name, tableId, 0, false).withDrawnQuery(scheduler).formatDdl());
+    }
+    return SchemaDefinition.capture(
+        tables + ViewModel.setJoinOptions(views.toString(), restatementBudget));
+  }
+
+  private static String drawNullability(Scheduler scheduler) {
+    return scheduler.drawChance(0.5) ? "NOT NULL" : "";
+  }
+
   /** Returns {@link ViewModel#recompute} after {@code events}, which are in event order. */
   static String recompute(List<Event> events, Schema schema, Question question) {
     return findModel(schema, question.viewName()).recompute(new LiveRows(events, schema), question);

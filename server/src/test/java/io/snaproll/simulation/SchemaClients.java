@@ -26,6 +26,7 @@ final class SchemaClients {
   private final Simulation simulation;
   private final Scheduler scheduler;
   private boolean drawsJoins;
+  private boolean drawsQueries;
   private int restatementBudget;
 
   SchemaClients(Simulation simulation) {
@@ -37,6 +38,11 @@ final class SchemaClients {
   void enableJoins(int budget) {
     drawsJoins = true;
     restatementBudget = budget;
+  }
+
+  /** Gives later views a {@link DrawnQuery}. */
+  void enableDrawnQueries() {
+    drawsQueries = true;
   }
 
   boolean hasSmallBudget() {
@@ -167,8 +173,7 @@ final class SchemaClients {
     return drawsJoins && scheduler.drawChance(0.7)
         ? formatReplacement(
             ViewModel.setJoinOptions(
-                ViewModel.draw(scheduler, name, tableId, 0, tableId > 0).formatDdl(),
-                restatementBudget))
+                drawView(name, tableId, 0, tableId > 0).formatDdl(), restatementBudget))
         : "REFRESH MATERIALIZED VIEW " + name;
   }
 
@@ -185,10 +190,17 @@ final class SchemaClients {
         .formatted(CHANGED_VIEW_NAMES.getFirst(), CHANGED_VIEW_NAMES.getLast());
   }
 
+  private ViewModel drawView(String name, int tableId, long bonusFactor, boolean mayOverflow) {
+    ViewModel view = ViewModel.draw(scheduler, name, tableId, bonusFactor, mayOverflow);
+    return drawsQueries && view.input() != ViewInput.PARENT_VIEW
+        ? view.withDrawnQuery(scheduler)
+        : view;
+  }
+
   private String drawViewDdl(String name, Table table, long bonusFactor, boolean hasEmail) {
     ViewModel view =
         drawsJoins
-            ? ViewModel.draw(scheduler, name, table.id(), bonusFactor, true)
+            ? drawView(name, table.id(), bonusFactor, true)
             : new ViewModel(name, table.id(), bonusFactor);
     String ddl = ViewModel.setJoinOptions(view.formatDdl(), restatementBudget);
     // No question groups by email, so the answers stay the same.

@@ -88,25 +88,38 @@ final class Simulation implements AutoCloseable {
    * runs get their first operator buckets from a schema change, and a quarter have erasures.
    */
   static Result runWithJoins(long seed, boolean printsTrace) {
-    return runWithJoins(new Scheduler(seed, printsTrace), false);
+    return runWithJoins(new Scheduler(seed, printsTrace), false, false);
   }
 
   /** Like {@link #runWithJoins(long, boolean)}, with full rebuilds. */
   static Result runWithRebuilds(long seed, boolean printsTrace) {
-    return runWithJoins(new Scheduler(seed, printsTrace), true);
+    return runWithJoins(new Scheduler(seed, printsTrace), true, false);
   }
 
-  private static Result runWithJoins(Scheduler scheduler, boolean hasRebuilds) {
+  /** Like {@link #runWithJoins(long, boolean)}, with {@link EventModel#drawSchema}. */
+  static Result runWithDrawnSchema(long seed, boolean printsTrace) {
+    return runWithJoins(new Scheduler(seed, printsTrace), seed % 4 == 0, true);
+  }
+
+  private static Result runWithJoins(
+      Scheduler scheduler, boolean hasRebuilds, boolean drawsSchema) {
     boolean startsWithJoins = scheduler.drawChance(0.67);
     boolean hasErasures = scheduler.drawChance(0.25);
     int budget = scheduler.drawElement(List.of(0, 4, 16));
     Scenario scenario =
         Scenario.draw(
             scheduler,
-            startsWithJoins ? EventModel.drawDefinition(scheduler, budget) : EventModel.DEFINITION);
+            drawsSchema
+                ? EventModel.drawSchema(scheduler, budget)
+                : startsWithJoins
+                    ? EventModel.drawDefinition(scheduler, budget)
+                    : EventModel.DEFINITION);
     try (Simulation simulation =
         new Simulation(scheduler, hasErasures ? scenario.scaleForErasures() : scenario)) {
       simulation.schemas.enableJoins(budget);
+      if (drawsSchema) {
+        simulation.schemas.enableDrawnQueries();
+      }
       simulation.reads.enableDayRanges();
       simulation.thresholds = drawThresholds(scheduler, budget > 0);
       if (!startsWithJoins) {

@@ -14,6 +14,7 @@ class SimulationTest {
   private static final String DEFAULT_ERASURE_SEEDS = "1..64";
   private static final String DEFAULT_REBUILD_SEEDS = "1..60";
   private static final String DEFAULT_JOIN_SEEDS = "1..150";
+  private static final String DEFAULT_DRAWN_SCHEMA_SEEDS = "1..24";
 
   @Test
   void keepsPromises() {
@@ -67,6 +68,19 @@ class SimulationTest {
     if (range.equals(DEFAULT_JOIN_SEEDS)) {
       assertThat(runner.getSeedCounts())
           .containsKeys(Coverage.listJoinPaths().toArray(Coverage[]::new));
+    }
+  }
+
+  @Test
+  void keepsPromisesWithDrawnSchemas() {
+    String range = System.getProperty(SeedRunner.SEEDS_PROPERTY, DEFAULT_DRAWN_SCHEMA_SEEDS);
+    SeedRunner runner =
+        SeedRunner.run("keepsPromisesWithDrawnSchemas", Simulation::runWithDrawnSchema, range);
+
+    assertThat(runner.formatFailures()).isEmpty();
+    if (range.equals(DEFAULT_DRAWN_SCHEMA_SEEDS)) {
+      assertThat(runner.getSeedCounts())
+          .containsKeys(Coverage.ANSWER_FROM_JOIN, Coverage.ANSWER_FROM_BACKFILLED_JOIN);
     }
   }
 

@@ -63,7 +63,9 @@ enum ViewInput {
       "t1.seller_id",
       "t0.day",
       "($amount) * t1.cents * 16777216",
-      "$table t0 JOIN $other t1 ON t1.id = t0.seller_id");
+      "$table t0 JOIN $other t1 ON t1.id = t0.seller_id"),
+  /** A {@link DrawnQuery}, whose seed is in its alias. {@link ViewModel} evaluates it. */
+  DRAWN("seller_id", "day", "cents", "($query) query$seed");
 
   /** {@code sellerId} and {@code value} may be null. A value beyond 64 bits is an overflow. */
   record Row(Long sellerId, long day, BigInteger value) {
@@ -179,6 +181,7 @@ enum ViewInput {
               .forEach(
                   group ->
                       result.add(Row.create(sellerId, day, amount + group.value().longValue())));
+      case DRAWN -> throw new IllegalStateException("input=DRAWN needs a query");
       case OVERFLOWING -> {
         Event match = findRow(others, sellerId, -1);
         if (match != null) {

@@ -19,13 +19,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * A view by seller and day, with a count and one more aggregate, and its naive evaluation. The
  * amount of a row of its table is {@code cents + bonusFactor * bonus}. With {@code hasHaving} it
- * lacks the groups of exactly two rows.
+ * lacks the groups of exactly two rows. Only {@link ViewInput#DRAWN} uses {@code querySeed}.
  */
 record ViewModel(
     String name,
@@ -33,7 +34,8 @@ record ViewModel(
     long bonusFactor,
     ViewInput input,
     Aggregate aggregate,
-    boolean hasHaving) {
+    boolean hasHaving,
+    long querySeed) {
   /** The second measure. */
   enum Aggregate {
     SUM("SUM(%s)"),
@@ -76,10 +78,22 @@ record ViewModel(
   private static final Pattern TABLE = Pattern.compile("(orders|refunds|payouts) (t0|WHERE cents)");
   private static final Pattern FACTOR = Pattern.compile("(\\d+) \\* COALESCE");
 
+  private static final Pattern QUERY_SEED = Pattern.compile("\\) query(\\d+) ");
+
   private record Group(Long sellerId, long day) {}
 
   ViewModel(String name, int tableId, long bonusFactor) {
     this(name, tableId, bonusFactor, ViewInput.TABLE, Aggregate.SUM, false);
+  }
+
+  ViewModel(
+      String name,
+      int tableId,
+      long bonusFactor,
+      ViewInput input,
+      Aggregate aggregate,
+      boolean hasHaving) {
+    this(name, tableId, bonusFactor, input, aggregate, hasHaving, 0);
   }
 
   /** Returns the model of a view that {@link #formatDdl} or the first schema defined. */
@@ -90,24 +104,35 @@ record ViewModel(
     Matcher factor = FACTOR.matcher(sql);
     ViewModel base =
         new ViewModel(view.name(), tableId, factor.find() ? Long.parseLong(factor.group(1)) : 0);
+    Matcher seed = QUERY_SEED.matcher(sql);
+    long querySeed = seed.find() ? Long.parseLong(seed.group(1)) : 0;
     ViewInput input =
-        Arrays.stream(ViewInput.values())
-            .filter(found -> sql.contains(base.expandNames("FROM " + found.fromSql + " GROUP")))
-            .findFirst()
-            .orElse(ViewInput.TABLE);
+        querySeed != 0
+            ? ViewInput.DRAWN
+            : Arrays.stream(ViewInput.values())
+                .filter(found -> sql.contains(base.expandNames("FROM " + found.fromSql + " GROUP")))
+                .findFirst()
+                .orElse(ViewInput.TABLE);
     Aggregate aggregate =
         Arrays.stream(Aggregate.values())
             .filter(found -> sql.contains(", " + base.formatMeasure(found, input)))
             .findFirst()
             .orElse(Aggregate.SUM);
     return new ViewModel(
-        view.name(), tableId, base.bonusFactor, input, aggregate, sql.contains("2 HAVING"));
+        view.name(),
+        tableId,
+        base.bonusFactor,
+        input,
+        aggregate,
+        sql.contains("2 HAVING"),
+        querySeed);
   }
 
   /** A view that {@code mayOverflow} can have reads that are refused. */
   static ViewModel draw(
       Scheduler scheduler, String name, int tableId, long bonusFactor, boolean mayOverflow) {
     List<ViewInput> inputs = new ArrayList<>(List.of(ViewInput.values()));
+    inputs.remove(ViewInput.DRAWN);
     if (name.equals(EventModel.VIEW_NAMES.getFirst())) {
       inputs.remove(ViewInput.PARENT_VIEW);
     }
@@ -128,6 +153,20 @@ record ViewModel(
     return new ViewModel(name, tableId, bonusFactor, input, aggregate, scheduler.drawChance(0.2));
   }
 
+  /** Returns this view over a drawn query, unless a row of its table may overflow. */
+  ViewModel withDrawnQuery(Scheduler scheduler) {
+    return bonusFactor >= SchemaClients.LARGE_BONUS
+        ? this
+        : new ViewModel(
+            name,
+            tableId,
+            bonusFactor,
+            ViewInput.DRAWN,
+            aggregate,
+            hasHaving,
+            scheduler.random().nextLong(1, Long.MAX_VALUE));
+  }
+
   String formatDdl() {
     return expandNames(
 """
@@ -140,7 +179,7 @@ FROM %s GROUP BY 1, 2%s;
                 input.sellerSql,
                 input.daySql,
                 formatMeasure(aggregate, input),
-                input.fromSql,
+                formatFrom(),
                 hasHaving ? " HAVING COUNT(*) <> 2" : ""));
   }
 
@@ -164,7 +203,10 @@ FROM %s GROUP BY 1, 2%s;
 
   /** Returns whether a further dimension from {@code t0} would change no answer. */
   boolean allowsDimension() {
-    return input != ViewInput.UNION_ALL && !hasHaving && aggregate.compareTo(Aggregate.AVG) <= 0;
+    return input != ViewInput.UNION_ALL
+        && input != ViewInput.DRAWN
+        && !hasHaving
+        && aggregate.compareTo(Aggregate.AVG) <= 0;
   }
 
   /** Returns false if the cluster may refuse {@code question}, as it has no exact answer. */
@@ -215,10 +257,40 @@ FROM %s GROUP BY 1, 2%s;
 
   /** Returns the rows of the groups that pass HAVING. */
   private List<Row> listRows(ViewInput.Tables tables) {
-    List<Row> rows = input.listRows(tables, tableId, getOtherTableId(), this::computeAmount);
+    List<Row> rows =
+        input == ViewInput.DRAWN
+            ? listDrawnRows(tables)
+            : input.listRows(tables, tableId, getOtherTableId(), this::computeAmount);
     return groupRows(rows, true, true).values().stream()
         .filter(members -> !hasHaving || members.size() != 2)
         .flatMap(List::stream)
+        .toList();
+  }
+
+  private String formatFrom() {
+    return input != ViewInput.DRAWN
+        ? input.fromSql
+        : input
+            .fromSql
+            .replace("$query", DrawnQuery.draw(querySeed).sql())
+            .replace("$seed", Long.toString(querySeed));
+  }
+
+  private List<Row> listDrawnRows(ViewInput.Tables tables) {
+    DrawnQuery.Leaves leaves =
+        new DrawnQuery.Leaves(
+            toLeaf(tables.listRows(tableId), this::computeAmount),
+            toLeaf(tables.listRows(getOtherTableId()), Event::cents));
+    return DrawnQuery.draw(querySeed).listRows(leaves).stream()
+        .map(row -> Row.create(row.sellerId(), row.day(), row.cents()))
+        .toList();
+  }
+
+  private static List<DrawnQuery.Row> toLeaf(List<Event> rows, ToLongFunction<Event> amounts) {
+    return rows.stream()
+        .map(
+            row ->
+                new DrawnQuery.Row(row.id(), row.sellerId(), row.day(), amounts.applyAsLong(row)))
         .toList();
   }
 
