@@ -65,6 +65,7 @@ These files record the key design decisions: the problem, the options with their
 - [How a query becomes a plan](view-planner.md)
 - [How an arrangement is stored](arrangement-storage.md)
 - [Restatements beyond a budget](restatements.md)
+- [Which reads a rank's limit refuses](rank-limit-scope.md)
 - [The cost of the operators](operator-speed.md)
 - [Measures that are not sums](measure-rules.md)
 - [Expressions, time zones and event parsing](expressions.md)
