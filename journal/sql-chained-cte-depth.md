@@ -6,4 +6,6 @@
 
 **Fix.** A CTE's depth includes that of the CTEs that it reads, and the sum has a limit. Catching `StackOverflowError` instead would make the limit depend on the JIT compiler.
 
+That limit alone still overflowed in one of two runs, at 12 CTEs of 150 terms. With `-XX:TieredStopAtLevel=3`, 140 levels of `ConstantFormatter` filled a stack of 600 KiB. So it also bounds its own depth, and the engine runs a statement whose subqueries are deep together.
+
 **Test.** `SqlPushdownTest.limitsTheDepthOfChainedCtes`.

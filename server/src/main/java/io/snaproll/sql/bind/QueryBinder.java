@@ -38,6 +38,10 @@ public final class QueryBinder {
   private static final int UNION = 1;
   private static final int LIMIT_WITH_TIES = 1;
   private static final int MAX_QUERY_COUNT = 48;
+
+  /** Of all subqueries and CTEs together: a column is computed on the stack of its reader. */
+  private static final int MAX_TOTAL_DEPTH = 1_500;
+
   private static final int MAX_SERIES_LENGTH = 100_000;
 
   private static final List<String> GROUPING_CLAUSES =
@@ -67,7 +71,11 @@ public final class QueryBinder {
   /** Throws a {@code SqlException} if only the engine can run {@code statement}. */
   public static BoundPlan bindStatement(
       QueryTree statement, EngineCatalog catalog, List<View> views) {
-    requireSupport(statement.findAll("QUERY").size() <= MAX_QUERY_COUNT, "so many subqueries");
+    List<QueryTree> queries = statement.findAll("QUERY");
+    requireSupport(
+        queries.size() <= MAX_QUERY_COUNT
+            && queries.stream().mapToInt(QueryTree::measureDepth).sum() <= MAX_TOTAL_DEPTH,
+        "so many subqueries");
     QueryBinder binder = new QueryBinder(catalog, views);
     Operator root = binder.bindQuery(statement, List.of());
     for (SqlType type : binder.getTypes(statement)) {

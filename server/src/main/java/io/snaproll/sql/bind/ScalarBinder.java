@@ -68,8 +68,13 @@ record ScalarBinder(
     return new ScalarBinder(catalog, otherColumns, subqueries, null);
   }
 
+  /** The frames of a stream would overflow the stack within the limit of nesting. */
   List<Scalar> bindAll(List<QueryTree> nodes) {
-    return nodes.stream().map(this::bind).toList();
+    List<Scalar> scalars = new ArrayList<>();
+    for (QueryTree node : nodes) {
+      scalars.add(bind(node));
+    }
+    return List.copyOf(scalars);
   }
 
   Scalar bind(QueryTree node) {

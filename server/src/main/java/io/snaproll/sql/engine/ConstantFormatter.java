@@ -28,6 +28,10 @@ final class ConstantFormatter {
   private static final int INTERVAL_OID = 1_186;
   private static final int UNKNOWN_OID = 705;
   private static final int MAX_EXPANSION_DEPTH = 8;
+
+  /** Includes the expansions. In code of the C1 compiler, a level takes over 3 KiB of stack. */
+  private static final int MAX_NODE_DEPTH = 64;
+
   private static final int MAX_EXPANDED_LENGTH = 1 << 18;
   private static final Set<String> BOOLEAN_TAGS =
       Set.of("BOOLEXPR", "NULLTEST", "SCALARARRAYOPEXPR");
@@ -70,6 +74,7 @@ final class ConstantFormatter {
   private int expandedLength;
 
   private int expansionDepth;
+  private int nodeDepth;
 
   ConstantFormatter(EngineCatalog catalog, EngineConnection.Binding binding, QueryScopes scopes) {
     this.scopes = scopes;
@@ -113,6 +118,16 @@ final class ConstantFormatter {
 
   /** If {@code isTimeInput}, a cast parses the value of {@code node} as a date or a timestamp. */
   private @Nullable String tryFormat(QueryTree node, boolean isTimeInput) {
+    if (nodeDepth == MAX_NODE_DEPTH) {
+      return null;
+    }
+    nodeDepth++;
+    String sql = tryFormatNode(node, isTimeInput);
+    nodeDepth--;
+    return sql;
+  }
+
+  private @Nullable String tryFormatNode(QueryTree node, boolean isTimeInput) {
     if (node.is("CASETESTEXPR")) {
       return tryExpand(caseOperand, isTimeInput);
     }

@@ -139,7 +139,8 @@ public final class QueryTree {
     }
   }
 
-  private int measureDepth() {
+  /** Counts nodes and lists, of which an operator has one each. */
+  public int measureDepth() {
     int depth = 0;
     for (QueryTree child : children) {
       depth = Math.max(depth, 1 + child.measureDepth());
