@@ -107,7 +107,7 @@ Then two nodes committed 298 and 194 MB within 4 s, with safepoints of 127 and 9
 A search with `--node-java-options '-Xmx8g -Xms8g -XX:+AlwaysPreTouch'` followed on the same guest, with the third table's other options. It passed 135,000, which all six runs of that table had failed, and then **151,200**.
 Its one failed step, at 156,600, had 5 to 7% idle. No safepoint after the history took 40 ms, and the final state equalled the model. That is one run, on another guest than the table's, and not alternated.
 
-**This is open.** These guests supply untouched memory slowly, and ZGC lets the thread that allocates commit it. A full initial heap delays every start by about 0.4 s a GiB, so it is not the default. Committing ahead of need in a background thread was not built.
+These guests supply untouched memory slowly, and ZGC lets the thread that allocates commit it. A full initial heap delays every start by about 0.4 s a GiB, so it is not the default. A background thread now [touches the heap ahead of its growth](#touching-the-heap-ahead-of-its-growth).
 
 ## What was not deleted
 
@@ -121,7 +121,7 @@ Its one failed step, at 156,600, had 5 to 7% idle. No safepoint after the histor
 ## Not tried
 
 - Interleaving the cache misses of the up to 32 requests of a batch. Opening tables and loading blocks are about 9% of the event loops.
-- Numbers instead of objects in `DimensionColumn`. Marking and relocating objects took 6% of the profiled node.
+- Moving connections between event loops, [whose loads differ](#what-else-ends-a-step).
 - One table for all shards of a node.
 
 ## A third question for a borrowed machine
@@ -137,3 +137,96 @@ Release 3 alternately with 2464ec26: `bench --start-rate 240000 --duration 10s -
 | 3 | 223,448 | 17 | 249,600 | 28 |
 
 The medians are equal, and the least disturbed pair favours the new build. The host's noise is larger than any difference, so this neither shows a regression nor excludes a small one. The subscriptions are in [push.md](push.md).
+
+## The last pass
+
+**Question for a borrowed machine.** Which collector and which handling of new memory give the highest rate, and what ends a step while cores are idle?
+Two guests answered it, at 6e941dd1 with a prototype of the first change below. They did not run the final code. In every finished run the final state equalled the model.
+
+### Touching the heap ahead of its growth
+
+On Linux, ZGC's heap is a file in memory, and the lowest free offsets are used first. Once 1 GiB is committed, `HeapPrefaulter` reads that file up to half as much again, and at most 2 GiB ahead, at nice 10.
+`-XX:-ZUncommit` keeps what was touched. Neither a start nor a small heap pays for it; a large heap takes that much more memory, within `-Xmx`, and never returns it.
+
+Four threads each allocated 100 KB every millisecond, and three times kept 300 MB within 0.75 s, which grew the heap from 1.9 to 2.7 GB. Four JVMs ran side by side on 4 cores each, twice. Times are the threads' processor time.
+
+| | longest allocation, ms | sum of those above 1 ms, ms | sum of all, ms |
+| --- | --- | --- | --- |
+| Before | 3.7, 3.1, 3.5, 4.6 | 553, 492, 602, 579 | 2,197; 2,131; 2,309; 2,208 |
+| With the background thread | 0.7, 0.7, 0.8, 0.7 | 0, 0, 0, 0 | 1,764; 1,640; 1,637; 1,696 |
+
+The same test in elapsed time showed nothing under a load average of 140. At 390 the thread fell behind in two JVMs of three, as it does while a node loads its history.
+The first guest supplied new memory at about 110 MB/s, and memory that an earlier run had touched at 1,100 MB/s.
+
+**A higher rate of the cluster is not shown.** For that reason only a guest's first run can stall, and the unchanged build, which ran later, did not.
+
+Rejected without a run: a background thread that allocates arrays to grow the heap. It would first take all free committed pages, and so make every other thread commit.
+
+### Collectors and huge pages, again
+
+Single nodes side by side, at 50,000 tiles/s and 58,000 events/s for 15 s. A profiler ran in the second round. Huge pages came from `MADV_COLLAPSE` on the heap's file. G1 had huge pages, compact headers, a pause goal of 25 ms and a heap that was touched at the start.
+
+| | node, µs a tile with the events | event loops, µs | page p99, ms |
+| --- | --- | --- | --- |
+| ZGC (kept) | 56.2; 61.4 | 30.8; 33.5 | 18; 42 |
+| ZGC with huge pages | 54.8; 60.9 | 30.6; 33.5 | 26; 32 |
+| The same, with a young collection every 6 s | 59.9; not run | 30.5 | 36 |
+| The same, every 2 s with compact headers | not run; 64.7 | 34.1 | 38 |
+| G1 | 54.9; 57.8 | 28.8; 32.2 | 36; 24 |
+
+**Wrong guess.** I expected huge pages to give ZGC most of G1's lead. They gain 1 to 2%, which is within the noise, and can make the kernel compact memory, so the thread uses small pages.
+
+Three nodes, one search each on the second guest, with `--start-rate 176000 --duration 10s --profile`. The host took up to 7% of the nodes' cores, and less in each later run. Failed steps are in parentheses.
+
+| | steps, thousands of tiles/s | idle in the highest passing step | host wait, s |
+| --- | --- | --- | --- |
+| ZGC, touched ahead | A timeout lost the output | | 277 |
+| The same, with merges, parsing and the shared apply at nice 5 | (176), (152), 113, 132, **142**, (147) | 13 to 16% | 184 |
+| ZGC, unchanged | (176), 152, 164, **170** | 12 to 15% | 99 |
+| G1 | (176), 152, 164, **170** | 26 to 28% | 93 |
+
+**G1 takes 2 to 14% less processor time, and is still not the default.** Without a touched heap, on the loaded development machine, its pauses were 12 to 123 ms, and it committed all 8 GiB.
+It also starts no marking by time while young collections run, and a deleted index file keeps its disk space until a marking unmaps it. Both need work, and then the fault drills, for which there was no time.
+
+### What else ends a step
+
+| cause | evidence | done |
+| --- | --- | --- |
+| The first step caps the search | It failed in all three searches, with 3 to 6% idle, while C2 took 0.3 to 0.4 cores; it took 0.06 to 0.25 in passing steps | Start below the limit, and warm up for 60 s |
+| A major collection, about every 20 s on each node | The first two failed steps of the slowest search had 0.45 and 0.53 cores of it, and passing steps at most 0.28 | Halved; see below |
+| Uneven event loops | The busiest took 0.71 cores against a mean of 0.46. The generator reuses its most recent connections | Nothing. A slow loop holds its connections longer, which should move requests to others; that step passed |
+| Merges on the event loops' cores | Nice 5 gained nothing that shows, [again](#what-failed) | Nothing |
+
+### Changes to the tile path
+
+| change | measure | before | after | kept |
+| --- | --- | --- | --- | --- |
+| `DimensionColumn` stores numbers without objects. A node had 979,000 of them, and 122,000 instances of the next class | The last six major collections of a node, s | 1.0, 1.2, 1.0, 1.2, 1.8, 1.2 | 0.7, 0.5, 0.6, 0.5, 0.8, 0.6 | Yes |
+| | Shards of `bin/bench-rollup normalized`, MB | 615 | 566 | |
+| | Its top products; a seller's buyers over 30 days, µs | 18.0; 42 | 15.8; 15 | |
+| Recycled rows keep their arrays across views and rankings | Their regrowth was about a fifth of the event loops' allocation | | No gain above the loop's noise of 10% | Yes |
+| Rankings narrow 12 series instead of 48, and undo logs are prefetched | Top products, µs | 16.4 | 15.8, within that noise | No |
+
+The loop's variants ran side by side at a load average of 300. The collections are from two single nodes side by side, at 45,000 tiles/s and 50,000 events/s for 60 s, the newer also with the first change and some unrelated commits.
+Their event loops took 34.0 and 33.2 µs a tile, and their collectors 2.0 and 1.6. Both missed the limit on visibility, because acknowledgements took up to 4 s on the shared machine.
+
+### Where the time goes
+
+Three nodes held 160,000 tiles/s during 87,000 events/s for 20 s, with a page p99 of 52 ms and a visible p99 of 377 ms. That is one run on the first guest, with huge pages, a profiler on one node, and without the changes to the tile path.
+
+| part | cores of 12 | µs a tile | floor, µs |
+| --- | --- | --- | --- |
+| `send`, with the receiver's TCP input | 1.79 | 11.2 | 11.2 |
+| `recv` and `epoll_pwait2` | 0.71 | 4.4 | 2.9 |
+| Parsing the query | 0.30 | 1.9 | 0.2 |
+| Finding series; 1.3 µs for top products | 0.46 | 2.9 | 0.4 with the next row |
+| Reading and ordering cells | 0.68 | 4.3 | |
+| Formatting rows, and the result cache | 0.42 | 2.6 | 0.7 |
+| Top sellers | 0.16 | 1.0 | 0.1 |
+| HTTP, Netty and the rest | 0.95 | 6.0 | 1 |
+| **Event loops** | **5.47** | **34.3** | **16.5** |
+| Events | 3.6 | | |
+| Collector and compiler | 0.43 | | |
+| Idle | 2.4 | | |
+
+With a tenth idle, that allows about 195,000 tiles/s. **250,000 is missed:** it needs a tile of 27 µs, and outside the kernel no method has over 2.3% of the event loops' samples.
