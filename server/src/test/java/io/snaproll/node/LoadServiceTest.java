@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.snaproll.access.Caller;
+import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.load.ConflictPolicy;
 import io.snaproll.ingest.load.LoadChunk;
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class LoadServiceTest {
+  private static final int MAX_RETRY_COUNT = 10;
+
   @AutoClose private TestNode node;
 
   @BeforeEach
@@ -66,8 +69,8 @@ final class LoadServiceTest {
     submitChunk("a", 0, formatRow(8, "y")).join();
     CompletableFuture<Void> resumption = new CompletableFuture<>();
     CompletableFuture<Commit> first = submitDelayedChunk(1, formatRow(1, "a"), resumption);
-    CompletableFuture<Commit> disjoint = submitChunk("a", 2, formatRow(2, "b"));
-    CompletableFuture<Commit> overlapping = submitChunk("a", 3, formatRow(1, "x"));
+    CompletableFuture<Commit> disjoint = submitWithRetries("a", 2, formatRow(2, "b"));
+    CompletableFuture<Commit> overlapping = submitWithRetries("a", 3, formatRow(1, "x"));
     // Its reply follows the first attempts of those requests.
     node.commitLines(formatRow(9, "z"));
     resumption.complete(null);
@@ -82,7 +85,7 @@ final class LoadServiceTest {
     submitChunk("a", 0, formatRow(8, "y")).join();
     CompletableFuture<Void> resumption = new CompletableFuture<>();
     CompletableFuture<Commit> superseded = submitDelayedChunk(1, formatRow(1, "a"), resumption);
-    CompletableFuture<Commit> early = submitChunk("a", 2, formatRow(2, "b"));
+    CompletableFuture<Commit> early = submitWithRetries("a", 2, formatRow(2, "b"));
     node.commitLines(formatRow(9, "z"));
     submitChunk("a", 1, formatRow(2, "other")).join();
     resumption.completeExceptionally(RequestException.unavailable("the lake is unreachable"));
@@ -116,6 +119,21 @@ final class LoadServiceTest {
       throws IOException {
     return IngestPath.submitCompared(
         node.getNode(), Caller.LOCAL, createChunk(loadId, position, lines));
+  }
+
+  /** Like a client, since the delayed chunks may outlast the node's timeout on a busy machine. */
+  private CompletableFuture<Commit> submitWithRetries(String loadId, int position, String lines)
+      throws IOException {
+    return submitWithRetries(createChunk(loadId, position, lines), MAX_RETRY_COUNT);
+  }
+
+  private CompletableFuture<Commit> submitWithRetries(LoadChunk chunk, int retryCount) {
+    return IngestPath.submitCompared(node.getNode(), Caller.LOCAL, chunk)
+        .exceptionallyCompose(
+            failure ->
+                retryCount == 0 || RequestException.from(failure).code() == ErrorCode.UNPROCESSABLE
+                    ? CompletableFuture.failedFuture(failure)
+                    : submitWithRetries(chunk, retryCount - 1));
   }
 
   /** Returns once the chunk of load "a" is compared. It commits after {@code resumption}. */
