@@ -132,4 +132,5 @@ These files record the key design decisions: the problem, the options with their
 - [The history checker](history-checker.md)
 - [The promises under faults](promise-check.md)
 - [Tests of the invariants](invariant-tests.md)
+- [The reproductions of earlier defects, at release 4](reproductions.md)
 - [Test tiers](test-tiers.md)
