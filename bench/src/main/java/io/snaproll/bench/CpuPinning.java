@@ -46,7 +46,9 @@ final class CpuPinning {
     }
     String generatorCores = layout.get().generatorCores();
     String pid = Long.toString(ProcessHandle.current().pid());
-    processes.runCommand("taskset", "--all-tasks", "--pid", "--cpu-list", generatorCores, pid);
+    // taskset fails if a thread ends between its listing and its change.
+    String command = "taskset --all-tasks --pid --cpu-list " + generatorCores + " " + pid;
+    processes.runCommand("sh", "-c", String.join(" || ", command, command, command));
     out.printf(
         "%s on cores %s; generator on cores %s%n",
         serverLabel, String.join(" | ", layout.get().nodeCores()), generatorCores);
