@@ -140,3 +140,43 @@ replaying changes 2.2. In another run's profile, half of the checkpoint reads we
 C2 got about 0.9 cores throughout every run, and the warm-up sent too few requests to reach its threshold of 5,000 calls. The directives and the inlining limits each
 ended the timeouts within 8 s, but tiles were still refused. **Neither was adopted**, because their cost to a warm node was not measured. Next to try: both together, more compiler
 threads, and a warm-up with more than four open requests that ends by its throughput.
+
+## Compiler options with all nodes restarting
+
+`restart-all` six times in one run of the production workload (`--days 30 --history-events 500000`) at 80,000 tiles/s, on the box, whose vCPUs waited 119 s. Seconds are from the kill. Each row is one restart.
+
+| options | first tiles | last refusal | unanswered after readiness |
+| --- | --- | --- | --- |
+| None | 13 | 26 | 505,000 |
+| No C2 for the AWS SDK, Jackson databind, XML, time formats and class loading | 11 | 22 | 490,000 |
+| That, with `InlineSmallCode=1000`, `FreqInlineSize=120` and `MaxInlineLevel=9` | 11 | 19 | 301,000 |
+| The first, with `CICompilerCount=6` | 12 | 23 | 383,000 |
+| A sixteenth as many tables copied before the first answer | 11 | 27 | 808,000 |
+| C1 only, as a bound | 11 | 21 | 278,000 |
+
+Those libraries are about half of C2's time in a node's first 25 s, by its compilation log. But two later runs without options had 10 to 11 s, 21 to 22 s and 465,000 to 565,000, so only the inlining limits stand out.
+**None was adopted:** the runs that were to measure their cost to a warm node were lost to the host's load.
+
+Where the 10 to 11 s go, without options:
+
+| until | s | processor seconds of one node, until the first tiles |
+| --- | --- | --- |
+| The killed processes have ended, and the new JVM runs | 2.2 to 2.3 | |
+| The node listens | 5.6 to 6.3 | Main thread 2.2 to 2.7, preloading about 1 |
+| Its shards are restored | 9.5 to 11.8 | Checkpoints 3.0 to 5.2, store requests 1.7 to 2.4, reading events 1.5 to 2.8; C2 6.9 to 7.7 and C1 2.5 throughout |
+
+Even C1 alone gives no earlier tile, so the compilers prolong the overload but not the outage. 6 s would need a start in 2 s and a restore in 2 s. Untried: an AOT cache with this build, loading shards before
+the node is assembled, and fetching peers' segments more often than every 30 s.
+
+## The normalized workload
+
+87,000 events/s and 20,000 tiles/s on the box, one run each; [failures.md](../docs/failures.md) has the figures. No tile failed, and the misses are these:
+
+- The slowest request is visible after 2.8 to 3.8 s. Where the series was kept, that is in the first 4 s, with the commit of 200,000 rows. It was not profiled.
+- A killed leader was current after 29 s and had its buckets after 60 s; the backfill's wiped follower after 13 and 56 s. Their replays yield to tiles. Nothing was tried.
+- A leader that resumes now [waits for a challenge](store-identity.md#a-clone-that-is-taken-during-a-pause). It was current after 0.8 s, against 0.6 s on the production workload before.
+- Time limits ended `five-faults` and `restart-all` before their results, and `wipe-in-restatement` did not start. In the cut `restart-all`, one node logged `Stopping the node: null`. Its stack trace was not kept,
+  so it is unknown whether the restart or the benchmark's shutdown caused it.
+
+On a busy machine, with 20,000 events/s and 3,000 tiles/s, `restart-all`, `wipe-in-backfill`, `wipe-in-restatement` and `five-faults` ran in turn. No sampled answer differed, the drills' view equalled the revenue, and so did the final state the model.
+With only 6 s between the five faults, a pause met a node that was still restoring: commits stopped for 7 s, and 1.8% of the tiles failed, before [HAProxy's checks were changed](seller-flood.md#healthy-nodes-were-marked-down).
