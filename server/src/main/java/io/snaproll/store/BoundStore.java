@@ -382,6 +382,8 @@ public final class BoundStore implements ObjectStore {
   /** Follows a request that began when {@code gapCount} gaps had ended. */
   private void checkContinuity(long gapCount) throws IOException {
     awaitCheck(gaps.closeGap());
+    // A challenge that was already running may precede a pause, and then leaves a gap.
+    awaitCheck(gaps.closeGap());
     if (sentinels.getGapCount() != gapCount) {
       // The challenge may have preceded the request, whose own check read the sentinel before it.
       checkIdentity();

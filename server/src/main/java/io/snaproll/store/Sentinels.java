@@ -59,6 +59,10 @@ final class Sentinels {
     long getMaxAgeMillis() {
       return Math.clamp(MAX_AGE_REQUEST_COUNT * requestMillis, MAX_AGE_MILLIS, MAX_SLOW_AGE_MILLIS);
     }
+
+    Own limitRequestMillis(long maxMillis) {
+      return new Own(key, millis, Math.min(requestMillis, maxMillis), gapCount);
+    }
   }
 
   private final ObjectStore store;
@@ -157,11 +161,18 @@ final class Sentinels {
    */
   @Nullable String writeNext(ObjectStore checkedStore) throws IOException {
     String key = KEY_PREFIX + new UUID(writerId, nextNumber.get());
-    Own next = readBack(write(checkedStore, key, getGapCount()));
+    Own written = write(checkedStore, key, getGapCount());
+    long readStartMillis = clockMillis.getAsLong();
+    Own confirmed = readBack(written);
     // A sentinel that went to a copy just before the path was pointed back would fail every check.
-    if (next == null) {
+    if (confirmed == null) {
       return null;
     }
+    // This write includes a check, so it takes several requests. A longer read may include a pause.
+    Own next =
+        clockMillis.getAsLong() - readStartMillis > written.requestMillis()
+            ? confirmed.limitRequestMillis(Objects.requireNonNull(own.get()).requestMillis())
+            : confirmed;
     renewalCount++;
     nextNumber.incrementAndGet();
     own.updateAndGet(current -> current.gapCount() == next.gapCount() ? next : current);

@@ -12,9 +12,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,6 +34,7 @@ class BoundStoreTest {
   private final AtomicLong clockMillis = new AtomicLong();
   private final AtomicBoolean peerIsSilent = new AtomicBoolean();
   private final AtomicInteger challengeCount = new AtomicInteger();
+  private volatile CompletableFuture<?> peerDelay = CompletableFuture.completedFuture(true);
   @TempDir Path directory;
   private ObjectStore original;
   private ObjectStore copy;
@@ -287,6 +290,48 @@ class BoundStoreTest {
         .withMessageContaining("no longer the store");
   }
 
+  /** The write of a renewal includes a check, and so takes longer than one request. */
+  @Test
+  void pauseWithinAReadBackDoesNotRaiseTheLimitToThatOfTheWrite() throws IOException {
+    AtomicBoolean pauses = new AtomicBoolean();
+    Thread testThread = Thread.currentThread();
+    BoundStore store =
+        bindWithPeer(
+            new InterceptedStore(
+                linked,
+                (operation, _) -> {
+                  if (Thread.currentThread().equals(testThread) && pauses.get()) {
+                    if (operation.equals("get")) {
+                      pauses.set(false);
+                      cloneDuringGap();
+                    } else {
+                      clockMillis.addAndGet(1_500);
+                    }
+                  }
+                }));
+    pauses.set(true);
+    store.renewSentinel();
+
+    assertThatIOException()
+        .isThrownBy(() -> store.putIfAbsent("log/1", CONTENT))
+        .withMessageContaining("no longer the store");
+  }
+
+  @Test
+  void challengeFromBeforeAPauseDoesNotCoverAWriteAfterIt() throws Exception {
+    BoundStore store = bindWithPeer(linked);
+    peerDelay = new CompletableFuture<>();
+    clockMillis.addAndGet(Sentinels.MAX_AGE_MILLIS + 1);
+    var _ = startBlockedWrite(store, "data/a");
+    LocalCluster.waitUntil(() -> challengeCount.get() == 1, Duration.ofSeconds(30));
+    cloneDuringGap();
+
+    FutureTask<Throwable> failure = startBlockedWrite(store, "data/b");
+    peerDelay.complete(null);
+
+    assertThat(failure.get()).hasMessageContaining("no longer the store");
+  }
+
   @Test
   void lastSurvivorContinuesAfterOneChallenge() throws IOException {
     BoundStore store = bindWithPeer(linked);
@@ -380,6 +425,21 @@ class BoundStoreTest {
                 clockMillis.addAndGet(Thread.currentThread().equals(testThread) ? 1_500 : 0)));
   }
 
+  /** Returns once the write waits for a challenge. The result is its failure, or null. */
+  private static FutureTask<Throwable> startBlockedWrite(BoundStore store, String key)
+      throws Exception {
+    FutureTask<Throwable> failure =
+        new FutureTask<>(() -> catchThrowable(() -> store.put(key, CONTENT)));
+    Thread thread = Thread.ofPlatform().daemon().start(failure);
+    LocalCluster.waitUntil(
+        () ->
+            Arrays.stream(thread.getStackTrace())
+                    .anyMatch(frame -> frame.getMethodName().equals("checkContinuity"))
+                && thread.getState() == Thread.State.WAITING,
+        Duration.ofSeconds(30));
+    return failure;
+  }
+
   private void cloneDuringGap() throws IOException {
     copyObjects();
     clockMillis.addAndGet(Sentinels.MAX_AGE_MILLIS + 1);
@@ -405,7 +465,8 @@ class BoundStoreTest {
               return CompletableFuture.completedFuture(Presence.UNKNOWN);
             }
             return peer.findPeerSentinel(key)
-                .thenApply(lookup -> lookup.found() ? Presence.FOUND : Presence.MISSING);
+                .thenCombine(
+                    peerDelay, (lookup, _) -> lookup.found() ? Presence.FOUND : Presence.MISSING);
           }
         });
     store.renewSentinel();
