@@ -176,7 +176,7 @@ the node is assembled, and fetching peers' segments more often than every 30 s.
 - A killed leader was current after 29 s and had its buckets after 60 s; the backfill's wiped follower after 13 and 56 s. Their replays yield to tiles. Nothing was tried.
 - A leader that resumes now [waits for a challenge](store-identity.md#a-clone-that-is-taken-during-a-pause). It was current after 0.8 s, against 0.6 s on the production workload before.
 - Time limits ended `five-faults` and `restart-all` before their results, and `wipe-in-restatement` did not start. In the cut `restart-all`, one node logged `Stopping the node: null`. Its stack trace was not kept,
-  so it is unknown whether the restart or the benchmark's shutdown caused it.
+  so it is unknown whether the restart or the benchmark's shutdown caused it. A kill and two restarts of all nodes on a smaller lake did not repeat it.
 
 On a busy machine, with 20,000 events/s and 3,000 tiles/s, `restart-all`, `wipe-in-backfill`, `wipe-in-restatement` and `five-faults` ran in turn. No sampled answer differed, the drills' view equalled the revenue, and so did the final state the model.
 With only 6 s between the five faults, a pause met a node that was still restoring: commits stopped for 7 s, and 1.8% of the tiles failed, before [HAProxy's checks were changed](seller-flood.md#healthy-nodes-were-marked-down).

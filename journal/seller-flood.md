@@ -42,4 +42,4 @@ That is little evidence, and the cause of the 20.8% was not isolated. The target
 ## Healthy nodes were marked down
 
 When one node was wiped on a busy machine, HAProxy marked both others down, after three handshakes of a burst had timed out on each. Their slow start then allowed each one request at first, and 0.7% of that drill's tiles failed.
-Connection errors now only bring the next check forward. The gain was not measured by itself; no tile failed in the later drills of one node.
+Connection errors now only bring the next check forward. The gain was not measured by itself; no tile failed in the later drills of one node on the idle guest. On the busy machine, with one core for HAProxy, a killed leader still failed 1.0% of 3,000 tiles/s.
