@@ -35,6 +35,7 @@ final class RelationBinder {
   private record Rows(Relation relation, Namespace names) {}
 
   final TermCompiler terms;
+  final NameBindings bindings = new NameBindings();
   private final Catalog catalog;
   private final Map<String, ViewDeclaration> parentsByName = new LinkedHashMap<>();
 
@@ -58,6 +59,12 @@ final class RelationBinder {
         relation,
         terms.isPortable() && parents.stream().allMatch(ViewDeclaration::isPortable),
         parents);
+  }
+
+  static NameBindings findNameBindings(QuerySyntax query, Catalog catalog, TermCompiler terms) {
+    RelationBinder binder = new RelationBinder(catalog, terms);
+    var _ = binder.bindQuery(query);
+    return binder.bindings;
   }
 
   /** Only the WHERE of a plain SELECT may name the columns of {@code outer}. */
@@ -105,8 +112,9 @@ final class RelationBinder {
   }
 
   private Relation bindUnion(QuerySyntax.Union union) {
-    Relation relation =
-        UnionTypes.createUnion(union.inputs().stream().map(this::bindQuery).toList(), terms);
+    List<Relation> inputs = union.inputs().stream().map(this::bindQuery).toList();
+    inputs.forEach(input -> bindings.addPositions("UNION", listFieldNames(input)));
+    Relation relation = UnionTypes.createUnion(inputs, terms);
     return union.isDistinct() ? SelectBinder.removeDuplicates(relation) : relation;
   }
 
@@ -136,18 +144,25 @@ final class RelationBinder {
     return parent.relation();
   }
 
-  private static Rows nameRows(Relation relation, Alias alias) {
+  private Rows nameRows(Relation relation, Alias alias) {
     return new Rows(relation, Namespace.create(alias.name(), listColumnNames(relation, alias)));
   }
 
-  private static List<String> listColumnNames(Relation relation, Alias alias) {
-    List<String> names = relation.fields().stream().map(Field::name).toList();
-    long visibleCount = names.stream().filter(name -> !ColumnDetails.isDroppedName(name)).count();
-    if (alias.columnNames().size() > visibleCount) {
+  private static List<String> listFieldNames(Relation relation) {
+    return relation.fields().stream().map(Field::name).toList();
+  }
+
+  private List<String> listColumnNames(Relation relation, Alias alias) {
+    List<String> names = listFieldNames(relation);
+    List<String> visibleNames =
+        names.stream().filter(name -> !ColumnDetails.isDroppedName(name)).toList();
+    if (alias.columnNames().size() > visibleNames.size()) {
       throw new SchemaException(
           "%s has %d columns, but %d names"
-              .formatted(alias.name(), visibleCount, alias.columnNames().size()));
+              .formatted(alias.name(), visibleNames.size(), alias.columnNames().size()));
     }
+    bindings.addPositions(
+        "the column list of " + alias.name(), visibleNames.subList(0, alias.columnNames().size()));
     Iterator<String> aliases = alias.columnNames().iterator();
     return names.stream()
         .map(

@@ -46,6 +46,9 @@ final class SelectBinder {
     this.queries = queries;
     terms = queries.terms;
     select.outputs().forEach(this::addOutput);
+    if (select.isDistinct()) {
+      queries.bindings.addPositions("DISTINCT", outputNames);
+    }
     select.groups().forEach(group -> Expressions.addIfAbsent(keys, resolveGroup(group)));
     outputs.forEach(this::addDeterminedKeys);
     if (select.having() != null && !keys.isEmpty()) {
@@ -87,7 +90,7 @@ final class SelectBinder {
                 node ->
                     !(node instanceof Name name)
                         ? null
-                        : names.hasColumn(name)
+                        : isInputColumn(name)
                             ? names.getEntry(name).value()
                             : outer.resolveOuterName(name));
     List<Expression> correlations = new ArrayList<>();
@@ -265,6 +268,12 @@ final class SelectBinder {
     }
   }
 
+  private boolean isInputColumn(Name name) {
+    boolean isInputColumn = names.hasColumn(name);
+    queries.bindings.addName(name, isInputColumn);
+    return isInputColumn;
+  }
+
   /** Resolves an ordinal or an alias. As in SQL, a column hides an alias of the same name. */
   private Expression resolveGroup(Expression group) {
     if (group instanceof NumberLiteral(String text) && !text.contains(".")) {
@@ -274,9 +283,7 @@ final class SelectBinder {
       }
       return outputs.get(ordinal - 1);
     }
-    if (group instanceof Name name
-        && name.qualifier() == null
-        && names.findEntries(name).isEmpty()) {
+    if (group instanceof Name name && name.qualifier() == null && !isInputColumn(name)) {
       int index = Iterables.indexOf(outputNames, alias -> alias.equalsIgnoreCase(name.name()));
       if (index >= 0) {
         return outputs.get(index);

@@ -56,6 +56,13 @@ record ViewSource(
                 name, ViewStatement.parse(reader), inputs, createTermCompiler()));
   }
 
+  NameBindings findNameBindings() {
+    return parse(
+        reader ->
+            RelationBinder.findNameBindings(
+                ViewStatement.parse(reader).query(), inputs, createTermCompiler()));
+  }
+
   View compileView(
       int viewId, String name, @Nullable ViewPlan plan, Supplier<ViewDeclaration> declaration) {
     if (currentRows != null) {

@@ -278,6 +278,9 @@ final class ViewStatements {
         parents.add(newest == null ? parent : newest.withName(parent.name(), script.version()));
       }
       ViewSource source = view.source().withInputs(view.source().inputs().update(tables, parents));
+      if (script.isNew() && !parents.isEmpty()) {
+        source.findNameBindings().requireSameTargets(view.source().findNameBindings());
+      }
       int viewId = nextViewId++;
       var ids = new DeclaredView.Ids(viewId, view.lineageId(), viewId);
       addReplacement(view, declareView(ids, view.name(), source));

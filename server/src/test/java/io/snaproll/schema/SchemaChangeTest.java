@@ -12,6 +12,9 @@ class SchemaChangeTest {
   private static final String VIEW_DDL =
       "CREATE MATERIALIZED VIEW daily AS SELECT CAST(ts AT TIME ZONE 'Europe/Paris' AS DATE) AS d,"
           + " COUNT(*) AS n FROM t GROUP BY 1;";
+  private static final String NUMBERS_DDL =
+      "CREATE TABLE u (id INT PRIMARY KEY, v INT NOT NULL, a INT, b INT, c INT, m DECIMAL(9,2))"
+          + " WITH (version_column = 'v');";
   private static final Schema BASE =
       SchemaDefinition.capture(
               "CREATE TABLE t (id BIGINT PRIMARY KEY, ts TIMESTAMPTZ NOT NULL) WITH (version_column"
@@ -67,6 +70,31 @@ class SchemaChangeTest {
     assertThatThrownBy(() -> applyChange(ddl))
         .isInstanceOf(SchemaException.class)
         .hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a, b    | a, b, c | SELECT c, COUNT(*) n FROM u WHERE EXISTS (SELECT 1 FROM parent WHERE a = c) GROUP BY 1 | the name c
+          a, b, c | a, b    | SELECT b, COUNT(*) n FROM u WHERE EXISTS (SELECT 1 FROM parent WHERE a = c) GROUP BY 1 | the name c
+          a, b    | a, b, c | SELECT c, MAX(n) m FROM (SELECT 1 c, COUNT(*) n FROM parent GROUP BY c) s GROUP BY 1   | the name c
+          a, b    | b, a    | SELECT x, SUM(y) n FROM parent p (x, y) GROUP BY 1                                     | the column list of p
+          a, b    | b, a    | SELECT a, SUM(b) n FROM (SELECT a, b FROM u UNION ALL SELECT * FROM parent) s GROUP BY 1 | UNION
+          a, b    | a, b, c | SELECT a, COUNT(*) n FROM (SELECT DISTINCT * FROM parent) s GROUP BY 1                 | DISTINCT
+          """)
+  void refusesAParentThatRedirectsAReferenceOfItsDependant(
+      String oldColumns, String newColumns, String childQuery, String reference) {
+    String parent = "CREATE OR REPLACE VIEW parent AS SELECT %1$s FROM u GROUP BY %1$s;";
+    String child = "CREATE OR REPLACE VIEW child AS " + childQuery;
+    Schema base = applyChange(NUMBERS_DDL + parent.formatted(oldColumns) + child);
+
+    assertThatThrownBy(() -> SchemaDefinition.capture(base, parent.formatted(newColumns)))
+        .hasMessageContaining("dependent view child: " + reference + " would refer to other");
+    assertThat(SchemaDefinition.capture(base, parent.formatted(newColumns) + child).plans())
+        .hasSize(2);
+    assertThat(SchemaDefinition.capture(base, parent.formatted(oldColumns)).plans()).hasSize(2);
   }
 
   private static Schema applyChange(String ddl) {
