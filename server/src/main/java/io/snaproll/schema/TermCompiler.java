@@ -27,6 +27,7 @@ final class TermCompiler {
   private final ZoneResolver zones;
   private final int ddlVersion;
   private boolean isPortable = true;
+  private @Nullable CharSequence narrowNullIfSql;
 
   TermCompiler(ZoneResolver zones, int ddlVersion) {
     this.zones = zones;
@@ -44,6 +45,18 @@ final class TermCompiler {
 
   void markUnportable() {
     isPortable = false;
+  }
+
+  /**
+   * Refuses a NULLIF of an integer and a decimal constant among the terms so far. It is an integer,
+   * as stored DDL needs, where PostgreSQL's is a decimal, so a quotient of it would be truncated.
+   */
+  void requirePostgresTypes() {
+    if (narrowNullIfSql != null) {
+      throw new SchemaException(
+          "%s compares an integer with a decimal constant; cast the integer with ::numeric for a decimal result, or write an integer constant"
+              .formatted(narrowNullIfSql));
+    }
   }
 
   Row openRow(List<Field> fields) {
@@ -138,7 +151,18 @@ final class TermCompiler {
       }
     }
 
+    private boolean isNarrowNullIf(Expression node) {
+      return node instanceof Call call
+          && call.operator() == Operator.NULLIF
+          && Expressions.isConstant(call.getOperand(1))
+          && compiler.compileValue(call.getOperand(1)).type().kind() == ColumnType.Kind.DECIMAL
+          && compiler.compileValue(call.getOperand(0)).type().isInteger();
+    }
+
     private Term createTerm(Expression expression, TypedExpression value) {
+      if (narrowNullIfSql == null && expression.contains(this::isNarrowNullIf)) {
+        narrowNullIfSql = expression.getSource();
+      }
       isPortable &= !compiler.padding.hasTrimmedText() && ExpressionCompiler.isPortable(expression);
       TextType textType = compiler.padding.findType(value.formula());
       return new Term(

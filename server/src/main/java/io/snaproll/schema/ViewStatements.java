@@ -174,6 +174,9 @@ final class ViewStatements {
     }
     DeclaredView previous = prefix.replaces() && !existing.isEmpty() ? existing.getLast() : null;
     ViewSource source = createSource(statement.toString(), previous);
+    if (script.isNew()) {
+      source.validateNewStatement();
+    }
     int viewId = nextViewId++;
     if (previous == null) {
       DeclaredView view = declareView(new DeclaredView.Ids(viewId, viewId, viewId), name, source);

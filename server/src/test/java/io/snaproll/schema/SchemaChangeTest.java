@@ -13,7 +13,7 @@ class SchemaChangeTest {
       "CREATE MATERIALIZED VIEW daily AS SELECT CAST(ts AT TIME ZONE 'Europe/Paris' AS DATE) AS d,"
           + " COUNT(*) AS n FROM t GROUP BY 1;";
   private static final String NUMBERS_DDL =
-      "CREATE TABLE u (id INT PRIMARY KEY, v INT NOT NULL, a INT, b INT, c INT, m DECIMAL(9,2))"
+      "CREATE TABLE u (id INT PRIMARY KEY, v INT NOT NULL, a INT, b INT, c INT)"
           + " WITH (version_column = 'v');";
   private static final Schema BASE =
       SchemaDefinition.capture(
@@ -95,6 +95,22 @@ class SchemaChangeTest {
     assertThat(SchemaDefinition.capture(base, parent.formatted(newColumns) + child).plans())
         .hasSize(2);
     assertThat(SchemaDefinition.capture(base, parent.formatted(oldColumns)).plans()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SUM(b) / nullif(COUNT(*)%s, 0.0)
+          SUM(ROUND(b / NULLIF(c%s, 0::numeric), 2))
+          """)
+  void refusesANullIfThatWouldTruncateAQuotient(String measure) {
+    String ddl = NUMBERS_DDL + "CREATE VIEW w AS SELECT a, " + measure + " q FROM u GROUP BY 1";
+
+    assertThatThrownBy(() -> applyChange(ddl.formatted("")))
+        .hasMessageContaining("compares an integer with a decimal constant");
+    assertThat(applyChange(ddl.formatted("::numeric")).views()).hasSize(2);
   }
 
   private static Schema applyChange(String ddl) {
