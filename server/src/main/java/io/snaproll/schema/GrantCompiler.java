@@ -1,6 +1,8 @@
 package io.snaproll.schema;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
+import io.snaproll.schema.syntax.Expression.Slot;
 import io.snaproll.schema.syntax.Token;
 import io.snaproll.schema.syntax.TokenReader;
 import java.util.ArrayList;
@@ -128,7 +130,7 @@ final class GrantCompiler {
     for (DeclaredView view : namedViews) {
       if (!isForNewestOnly || view.id() >= firstViewId) {
         if (validatesGrants && grant.grant == Grant.OWN_ROWS) {
-          checkFilterColumn(view.compileView(), grant.filterColumn);
+          checkFilterColumn(view, grant.filterColumn);
         }
         grants.put(view.id(), grant);
       } else {
@@ -168,7 +170,8 @@ final class GrantCompiler {
   }
 
   /** Refuses a grant under which no seller's read could succeed. */
-  private void checkFilterColumn(View view, @Nullable String statedColumn) {
+  private void checkFilterColumn(DeclaredView declared, @Nullable String statedColumn) {
+    View view = declared.compileView();
     Set<String> columns =
         statedColumn == null ? listKnownFilterColumns() : Set.of(Ascii.toLowerCase(statedColumn));
     List<String> dimensions =
@@ -183,7 +186,8 @@ final class GrantCompiler {
                   + " filter by another dimension, add WITH ROWS BY and its name")
               .formatted(view, columns.isEmpty() ? "to filter by" : String.join(" or ", columns)));
     }
-    if (dimensions.stream().noneMatch(view::isIsolatedBy)) {
+    if (dimensions.stream()
+        .noneMatch(name -> view.isIsolatedBy(name) && isStillIsolatedBy(declared, name))) {
       throw new SchemaException(
           ("view %s cannot be granted to sellers, because a row of one of its tables can reach the"
                + " groups of several. Join each table on the sellers' dimension or on a primary"
@@ -191,6 +195,16 @@ final class GrantCompiler {
                + " dimension's name with it, as in AND r.seller_id = o.seller_id")
               .formatted(view));
     }
+  }
+
+  /** Since the view was planned, a reference table may have got a column of the sellers. */
+  private boolean isStillIsolatedBy(DeclaredView view, String dimensionName) {
+    if (view.findPlan() == null) {
+      return true;
+    }
+    Relation relation = view.bindDeclaration().relation();
+    int index = Iterables.indexOf(relation.fields(), field -> field.name().equals(dimensionName));
+    return SellerIsolation.isIsolating(relation, dimensionName, new Slot(index), tables);
   }
 
   /** Returns the usual name if a table has it, and the shard columns of the granted views. */

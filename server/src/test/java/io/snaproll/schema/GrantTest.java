@@ -9,6 +9,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GrantTest {
   private static final String DDL =
@@ -147,6 +148,27 @@ class GrantTest {
   void refusesALaterDdlVersion() {
     assertThatThrownBy(new SchemaDefinition(DDL, Map.of(), 99, null, Map.of())::compile)
         .hasMessageContaining("ddl_version=99");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ADD seller_id INT", "RENAME owner TO seller_id"})
+  void refusesAViewWhoseReferenceTableHasGotTheSellersColumn(String action) {
+    Schema base =
+        compile(
+            """
+            CREATE TABLE sales (id INT PRIMARY KEY, v INT NOT NULL, seller_id INT, sku INT)
+              WITH (version_column = 'v');
+            CREATE TABLE products (sku INT PRIMARY KEY, v INT NOT NULL, owner INT, cost INT)
+              WITH (version_column = 'v');
+            CREATE VIEW costs AS SELECT SUM(cost) AS cost, seller_id
+              FROM sales JOIN products USING (sku) GROUP BY seller_id;
+            """);
+    String grant = "GRANT SELECT ON costs TO seller";
+
+    assertThat(applyChange(base, grant).sellerViews()).hasToString("[costs]");
+    Schema changed = applyChange(base, "ALTER TABLE products " + action);
+    assertThatThrownBy(() -> applyChange(changed, grant))
+        .hasMessageContaining("view costs cannot be granted to sellers");
   }
 
   private static String formatView(String name) {
