@@ -48,13 +48,13 @@ final class TermCompiler {
   }
 
   /**
-   * Refuses a NULLIF of an integer and a decimal constant among the terms so far. It is an integer,
-   * as stored DDL needs, where PostgreSQL's is a decimal, so a quotient of it would be truncated.
+   * Refuses a NULLIF of an integer and a decimal among the terms so far. It is an integer, as
+   * stored DDL needs, where PostgreSQL's is a decimal, so a quotient of it would be truncated.
    */
   void requirePostgresTypes() {
     if (narrowNullIfSql != null) {
       throw new SchemaException(
-          "%s compares an integer with a decimal constant; cast the integer with ::numeric for a decimal result, or write an integer constant"
+          "%s compares an integer with a decimal; cast the integer with ::numeric for a decimal result, or compare it with an integer"
               .formatted(narrowNullIfSql));
     }
   }
@@ -154,7 +154,6 @@ final class TermCompiler {
     private boolean isNarrowNullIf(Expression node) {
       return node instanceof Call call
           && call.operator() == Operator.NULLIF
-          && Expressions.isConstant(call.getOperand(1))
           && compiler.compileValue(call.getOperand(1)).type().kind() == ColumnType.Kind.DECIMAL
           && compiler.compileValue(call.getOperand(0)).type().isInteger();
     }

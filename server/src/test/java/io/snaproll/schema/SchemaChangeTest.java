@@ -104,12 +104,13 @@ class SchemaChangeTest {
           """
           SUM(b) / nullif(COUNT(*)%s, 0.0)
           SUM(ROUND(b / NULLIF(c%s, 0::numeric), 2))
+          SUM(ROUND(b / NULLIF(c%s, a * 0.5), 2))
           """)
   void refusesANullIfThatWouldTruncateAQuotient(String measure) {
     String ddl = NUMBERS_DDL + "CREATE VIEW w AS SELECT a, " + measure + " q FROM u GROUP BY 1";
 
     assertThatThrownBy(() -> applyChange(ddl.formatted("")))
-        .hasMessageContaining("compares an integer with a decimal constant");
+        .hasMessageContaining("compares an integer with a decimal");
     assertThat(applyChange(ddl.formatted("::numeric")).views()).hasSize(2);
   }
 
