@@ -79,6 +79,7 @@ These files record the key design decisions: the problem, the options with their
 - [Altering and dropping tables](altering-tables.md)
 - [Every release decides an entry alike](feature-level.md)
 - [A rebuild without an outage](online-rebuild.md)
+- [The speed of new views, rebuilds and `load`](bulk-speed.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Tags of expired snapshots and dropped views](past-tags.md)
 - [Erasing values](erasure.md)

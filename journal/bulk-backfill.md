@@ -75,7 +75,7 @@ At 22,000 rows a group it is about 10 minutes of hours. Extrapolated to 702 bill
 | Steps on background threads, and 300 ms instead of 500 until visible | Not measured |
 
 The last followed the only run under load: three nodes of 4 cores, 20,000 tiles and 87,000 events a second. Other jobs left each node 1.6 cores, and tiles were refused before the backfill began.
-During it, 15,077 tiles were refused and 215 failed, events took up to 9 s, and the leader changed. The view was exact. **That run must be repeated on an idle machine.**
+During it, 15,077 tiles were refused and 215 failed, events took up to 9 s, and the leader changed. The view was exact. It was [repeated later](bulk-speed.md#beside-the-peak-load).
 
 ## The state at 810 billion events
 

@@ -39,4 +39,4 @@ Before the prefetch and without touching the heap, a tag took 42.2 and 41.1 s ag
 
 **The goal of 1.5M events per core-second is missed by a factor of five.** I had assumed that the index dominates a replay. But the online rebuild spends only 13 to 14 s on the indexes, and the rest on the views; and a tag spends 9 to 10 s applying the sums to shards. A much faster rebuild has to sort by group and write segments directly.
 
-Not measured: several machines, and a rebuild beside the peak load.
+Not measured: several machines. A rebuild beside the peak load was [measured later](bulk-speed.md#beside-the-peak-load).
