@@ -14,6 +14,7 @@ These files record the key design decisions: the problem, the options with their
 - [Measuring the production workload, and the tail behind a load balancer](production-workload.md)
 - [What a tile of the production workload costs](production-cost.md)
 - [Scale on real machines](scale.md)
+- [Joins and backfills on 4 to 16 machines](join-scale.md)
 - [Cluster size](cluster-size.md)
 - [456M groups, a second time](dense-scale.md)
 
@@ -24,6 +25,7 @@ These files record the key design decisions: the problem, the options with their
 - [The write path on S3: processor time and bursts](write-path-on-s3.md)
 - [The write path beside operators](write-path-with-operators.md)
 - [One commit of all nodes in each interval](commit-interval.md)
+- [What an event costs on three nodes](replicated-event-cost.md)
 - [The commit log and failover](commit-log.md)
 - [Commit times under a wrong wall clock](commit-clock.md)
 - [Event files and packing](event-files-and-packing.md)
