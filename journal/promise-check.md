@@ -1,6 +1,43 @@
 # The promises under faults
 
-The newest check comes first; the two earlier ones follow in their order.
+The newest check comes first; the earlier ones follow.
+
+## The fourth check: release 0.4.0
+
+Someone who wrote none of the code recorded the clients of three nodes, and compared every answer with a model in Python. TCP proxies between the nodes made two-way, one-way and partial partitions of 6 to 14 s.
+The other faults were kills of the leader, of both merge nodes and of all nodes, pauses and wiped disks. Retention was 4 s, and the load average at the starts 33 to 119.
+
+| commit | seed | workload and lake | requests | events | answers | faults, of which partitions | flagged |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 6ed2f344 | 4201 | Joins, new views, sessions, pins and tags; a directory | 736 | 242,173 | 8,707 | 11, 6 | 0 |
+| 6ed2f344 | 4202 | The same on MinIO, 2 replicas | 619 | 226,390 | 6,993 | 11, 6 | 0 |
+| 6ed2f344 | 4203 | Schema changes, erasures, a rebuild and a restore; a directory | 682 | 41,838 | 1,671 | 7, 3 | 0 |
+| 356f4be7 | 4204 | As 4201, 2 replicas | 753 | 223,656 | 7,603 | 11, 6 | 2 |
+
+No run lost an event or gave a wrong answer. The two flagged requests created a tag of the newest snapshot during a partition, and got 409. By their times, the first attempt timed out and committed at the partition's end.
+The manual gives 409 for such a repetition, and the checker does not know that. Not checked: Kafka, sources, push, TLS, power loss, wrong clocks and peak rates.
+
+### A paused node on a clone
+
+Nodes were paused, and resumed on a clone of 5 to 30 s that kept the fingerprint. Eight cases on a directory passed: leader, follower, both, two pauses, and peers that restarted meanwhile.
+On MinIO with requests of 0.7 s, **a leader acknowledged three requests on a clone of 11 s**, in one of seven tries, and then refused the original. The events were in the original at the end; why was not traced.
+That run kept no log, so its cause is inferred. Reading the code gave two, and `BoundStoreTest` reproduces both:
+
+- A pause within a read-back made the renewal's write count as one request, although it includes a check. That raised the limit from 7 s to as much as 20 s, and fits the run.
+- A write could join a challenge from before the pause, which the clone has. This needs no slow store.
+
+b5ae1fca fixes both. Afterwards ten slow and five other cases on MinIO passed, with all 6,353 acknowledged events. A node that never had a peer was not tried.
+
+### Changes to tests since 6e941dd1
+
+| test | as strict as before? |
+| --- | --- |
+| `RollingUpgradeTest` | Yes: it has its original assertion of no refusal again, but now runs without other classes beside it |
+| `FileCountTest` | **Slightly weaker:** the count of held checkpoints gets 60 s, and the test deletes pins that no client received. Its limits are unchanged |
+| `BackfillPacerTest` | **Weaker by 20 ms:** the target now excludes the idle latency |
+| `LoadServiceTest` | Its two new cases retry any failure but 422, ten times; the older cases are unchanged |
+| `AlterTableTest` | Its erased `email` now equals the default, and so no longer shows the erasure; `ChangedSchemaSqlTest` does |
+| `SourceRulesTest`, the simulation and the others | As strict or stricter |
 
 ## The third check: joins, sources and compared loads
 
