@@ -165,9 +165,7 @@ final class ReadableViews {
     if (gap == null) {
       return options;
     }
-    // An entry has created its tags before it is the latest, so the companion is read afterwards.
-    boolean isCompanionDue =
-        tag.hasDailyName() && log.getState().getLatest().id() <= gap.endSnapshotId();
+    boolean isCompanionDue = isCompanionDue(gap, tag);
     return !isCompanionDue && !hasCompanion(gap, tag)
         ? options
         : new ReadOptions(
@@ -176,6 +174,13 @@ final class ReadableViews {
             isCompanionDue ? Optional.empty() : Optional.of(gap.formatCompanionName(tag.name())),
             options.maxStalenessMillis(),
             options.csv());
+  }
+
+  /** An entry has created its tags before it is the latest, so this precedes hasCompanion. */
+  private boolean isCompanionDue(SourceGap gap, Hold tag) {
+    return tag.hasDailyName()
+        && gap.endsWithStateBefore(tag.snapshotId())
+        && log.getState().getLatest().id() <= gap.endSnapshotId();
   }
 
   private boolean hasCompanion(SourceGap gap, Hold tag) {
@@ -236,7 +241,8 @@ final class ReadableViews {
     }
     String remedy =
         log.getState().getRetention().tags().stream()
-            .filter(tag -> tag.snapshotId() == snapshotId && hasCompanion(gap, tag))
+            .filter(tag -> tag.snapshotId() == snapshotId)
+            .filter(tag -> isCompanionDue(gap, tag) || hasCompanion(gap, tag))
             .map(tag -> ", such as tag=" + gap.formatCompanionName(tag.name()))
             .findAny()
             .orElse("");
