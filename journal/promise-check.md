@@ -13,8 +13,10 @@ The other faults were kills of the leader, of both merge nodes and of all nodes,
 | 6ed2f344 | 4202 | The same on MinIO, 2 replicas | 619 | 226,390 | 6,993 | 11, 6 | 0 |
 | 6ed2f344 | 4203 | Schema changes, erasures, a rebuild and a restore; a directory | 682 | 41,838 | 1,671 | 7, 3 | 0 |
 | 356f4be7 | 4204 | As 4201, 2 replicas | 753 | 223,656 | 7,603 | 11, 6 | 2 |
+| fc105130 | 4206 | As 4203, with an offline rebuild, 2 replicas | 527 | Not counted | 1,245 | 5, 1 | 1 |
 
-No run lost an event or gave a wrong answer. The two flagged requests created a tag of the newest snapshot during a partition, and got 409. By their times, the first attempt timed out and committed at the partition's end.
+No run lost an event. In 4206, 0.3 s after a column with a `DEFAULT` was dropped, current rows still had it, with NULL in the 61 rows written since. The model expects the default, and the manual states neither.
+The two flagged requests of 4204 created a tag of the newest snapshot during a partition, and got 409. By their times, the first attempt timed out and committed at the partition's end.
 The manual gives 409 for such a repetition, and the checker does not know that. Not checked: Kafka, sources, push, TLS, power loss, wrong clocks and peak rates.
 
 ### A paused node on a clone
