@@ -118,7 +118,8 @@ final class FormulaTranslator {
           ? toNumber(formula).multiply(MICROS_PER_DAY)
           : countPeriods(toNumber(formula), MICROS_PER_DAY);
     }
-    return source.scale() == target.scale() && source.isNumeric() == target.isNumeric()
+    boolean isBooleanToNumber = source.kind() == Kind.BOOLEAN && target.isNumeric();
+    return source.scale() == target.scale() && !isBooleanToNumber
         ? toColumn(formula)
         : toNumber(formula).multiply(Math.powExact(10L, target.scale() - source.scale()));
   }
