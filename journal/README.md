@@ -120,6 +120,7 @@ These files record the key design decisions: the problem, the options with their
 - [Latency and restart time around a node fault](recovery.md)
 - [A restart, and the tail behind a load balancer](restart.md)
 - [Handshakes kept a restarted cluster down](connection-storm.md)
+- [A seller's flood](seller-flood.md)
 - [Failure drills](failure-drills.md)
 - [Every tail drill at full size](tail-drills.md)
 - [Faults on real machines](real-machine-faults.md)
