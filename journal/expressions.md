@@ -93,3 +93,16 @@ nothing, while a tile's select list has PostgreSQL's types and unbounded numbers
 
 Stored DDL must keep parsing. Of 2,655 statements with each of JSqlParser's keywords as a name, and with odd spellings, release 1 accepts 1,975. The new
 parser refused three of those (`1.5AND b` twice, and `CONSTRAINT` without a name), and was changed to accept them.
+
+## Why three compilers remain
+
+The aim was one. They share the parser where they read text, but not their rules:
+
+| compiler | input | rules |
+| --- | --- | --- |
+| `schema.ExpressionCompiler` | A view or a `CHECK` | Unscaled 64-bit values, an overflow as data, a division by 0 as NULL. Stored DDL fixes them for good. |
+| `sql.ExpressionCompiler` | The constants and arithmetic of a tile | PostgreSQL's, without the engine, so that a tile needs no child process |
+| `sql.bind.ScalarBinder` | The engine's analyzed tree | PostgreSQL's, with types that the engine has resolved |
+
+The second could give way to the third, but then a tile with arithmetic would need the engine. That was not tried. The first cannot, because its results are part of the lake's format.
+The separate rules have a cost: differential tests found that a view's `NULLIF` of an integer and a decimal kept the integer type, which new views now refuse.
