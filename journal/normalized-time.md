@@ -277,4 +277,78 @@ taskset -c 16-31 $BENCH --port 9510 --server flink --ingest 5000 --duration 60s 
 | 2 | 241,379 | 14.6 | 51,073 | 4.7 |
 | 3 | 250,000 | 15.0 | 47,948 | 5.2 |
 
-**They do not confirm the 272,000 to 309,000 above,** and the manual has these figures. They differ in the guest, in the later commits, and in the start: a search from 250,000 that fails its first step never tries a higher rate. Which of the three it is was not measured.
+**They do not confirm the 272,000 to 309,000 above.** They differ in the guest, in the later commits, and in the start: a search from 250,000 that fails its first step never tries a higher rate. Which of the three it is was not measured.
+
+## The figures of release 4
+
+The manual has the figures of 356f4be7 below. Every run reached its final check, and every final state equalled the model. The standard workload was not measured again.
+
+### Tiles on three nodes
+
+Old is 6e941dd1 and new is 356f4be7, alternately and alone on one guest, with the default JVM options.
+
+```sh
+bin/snaproll bench --workload normalized --profile --start-rate 150000 --warm-up 60s --duration 10s --skip-verify
+```
+
+| run | host wait, s | steps, in thousands; a failed one has its page p99 in ms | tiles/s |
+| --- | --- | --- | --- |
+| Old 1 | 1,293 | (150: 315), (129: 625), 96, 113, (121: 185), **117** | 116,855 |
+| New 1 | 373 | 150, 174, (234: 255), (204: 223), **189**, (197: 126) | 189,033 |
+| Old 2 | 263 | 150, (174: 168), **162**, (168: 194) | 162,000 |
+| New 2 | 1 | 150, 174, (234: 127), 204, 219, **227** | 226,617 |
+| Old 3 | 1 | 150, 174, 234, (424: 467), (329: 257), (282: 125), (258: 122), (246: 133), **240** | 240,065 |
+| New 3 | 3 | 150, 174, **234**, (424: 570), (329: 270), (282: 143), (258: 168), (246: 291), (240: 134) | 234,134 |
+
+**A gain from the code is not shown.** The medians differ by 40%, but the host slowed the old runs 1 and 2, and the one undisturbed old run passed more than any new one.
+So [the last pass](tile-profile.md#the-last-pass) does not explain the rise from the third table's 121,000 to 130,000. That table had a warm-up of 40 s, a failed first step that capped every search, a host that took 1 to 7% of the cores, and an earlier commit than either of these. Their shares were not measured.
+
+**Wrong guess.** I expected 170,000 to 195,000, from a tile of 34 µs in the event loops at 160,000 tiles/s. A tile becomes cheaper as the rate rises: in the new run 2, from 37 µs at 150,000 to 30.
+
+### Events on one node
+
+The two commands of [the previous section](#the-same-search-with-its-final-check) at 356f4be7, on another guest, with two differences: `--event-rate 230000` in place of 250,000, and `--profile`. The host wait was under 1 s a run.
+
+| run | steps, in thousands; a failed one has its visible p99 in ms | events/s | Flink's events/s; µs an event | ratio |
+| --- | --- | --- | --- | --- |
+| 1 | 230, 267, (359: 6,656), (313: 3,434), (290: 2,263), **278**, (284: 1,240) | 278,325 | 46,834; 79 | 5.9 |
+| 2 | 230, 267, (359: 9,691), (313: 6,705), 290, **301** | 301,377 | 47,223; 76 | 6.4 |
+| 3 | 230, 267, (359: 6,819), (313: 2,852), (290: 3,594), 278, **284** | 284,088 | 47,439; 75 | 6.0 |
+
+These agree with the 272,000 to 309,000 that lacked a final check. No older commit ran beside them, so the rise from 241,000 to 250,000 may come from the lower start, the guest or the code.
+The start matters: run 1 passed its first step with a visible p99 of 998 ms, and 2 ms more would have capped it below 230,000.
+Flink was slower than in the previous section. Against its best run there, 51,572, the ratios are 5.4 to 5.8.
+
+### Where the time goes
+
+Each new run's highest passing step, in the order of the runs.
+
+| | one node, events only | three nodes, tiles and 87,000 events/s |
+| --- | --- | --- |
+| Highest passing rate | 278,325; 301,377; 284,088 events/s | 189,033; 226,617; 234,134 tiles/s |
+| The limit, and the median's distance | 1,900,000; 6.7 times | 630,000; 2.8 times |
+| Processor time for an event, µs | 14.4; 12.4; 12.7 | 46; 39; 42, in the step without tiles |
+| Processor time for a tile, µs | | 35; 30; 31 |
+| Page p50 and p99, ms | | 8.3 and 80; 3.8 and 68; 9.5 and 82 |
+| Visible p50 and p99, ms | 602 and 967; 386 and 649; 331 and 583 | 284 and 454; 236 and 367; 269 and 424 |
+| Cores: computing, % | 86; 85; 82 | 60 to 61; 56 to 60; 62 to 64 |
+| In the kernel, % | 12; 7; 7 | 28; 27 to 29; 28 to 30 |
+| Taken by the host, % | 0 | 2; 0; 0 |
+| Idle for the disk, % | At most 1 | At most 1 |
+| Otherwise idle, % | 2; 7; 10 | 8 to 10; 12 to 16; 6 to 10 |
+| Spread of the nodes | | At most 4% of a node's cores: no node is last |
+| Busiest thread, % of a core | 52; 51; 49 | 64; 70; 64 |
+| Written to disk by a node, MB/s | 173; 210; 169 | 23 to 55 |
+| Key index and operators, bytes an event | 32 + 41; 32 + 44; 32 + 42 | 33 + 51; 33 + 50; 33 + 51 |
+
+| thread group | one node, µs an event | three nodes without tiles, µs an event | three nodes, µs a tile with the events |
+| --- | --- | --- | --- |
+| Event loops | 0.2 to 0.3 | 0.9 to 1.0 | 34.6; 29.5; 30.8 |
+| Key and operator buckets | 7.6; 6.8; 7.0 | 20.0; 17.5; 17.2 | 9.8; 7.1; 7.3 |
+| Applying changes to shards | 1.1 to 1.2 | 7.3; 6.6; 6.6 | 3.3; 2.4; 2.6 |
+| Flushing and compacting the indexes | 1.4 to 1.6 | 3.4; 2.5; 3.1 | 2.0; 1.3; 1.1 |
+| Parsing and writing events | 1.1 to 1.2 | 2.1; 2.0; 2.5 | About 1 or less |
+| Writing shard checkpoints | 0.5 to 0.6 | 2.7; 1.4; 3.2 | At most 0.7 |
+
+**250,000 tiles/s is missed, by 9% at the median.** The cores are busy, not waiting. The events take 3.4 to 4.0 of the 12, so with a tenth idle a tile must cost 27 to 30 µs; the undisturbed runs took 30 and 31.
+**Five times Flink is met in all three runs,** in steps of 20 s. No rate was held for longer than its step.
