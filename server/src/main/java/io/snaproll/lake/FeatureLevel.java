@@ -3,8 +3,12 @@ package io.snaproll.lake;
 import static io.snaproll.lake.FeatureLevelRange.SUPPORTED;
 
 import io.snaproll.common.CorruptDataException;
+import io.snaproll.common.ErrorCode;
 import io.snaproll.common.Json;
+import io.snaproll.common.RequestException;
 import io.snaproll.common.StoredFormat;
+import io.snaproll.common.UpgradeMessage;
+import io.snaproll.schema.SchemaDefinition;
 
 /**
  * The version of everything that nodes must agree on: the commands, the rules of {@link LakeState},
@@ -19,7 +23,25 @@ import io.snaproll.common.StoredFormat;
  * raise is the end of the log for every earlier release, whatever it would make of the content.
  */
 public final class FeatureLevel {
+  /** The level of release 5, which docs/lake-format.md describes. */
+  public static final int RELEASE_5 = 5;
+
   private FeatureLevel() {}
+
+  /** Returns the {@link SchemaDefinition#ddlVersion} of new DDL at {@code featureLevel}. */
+  public static int getDdlVersion(int featureLevel) {
+    return featureLevel >= RELEASE_5
+        ? SchemaDefinition.RELEASE_5_DDL_VERSION
+        : SchemaDefinition.RELEASE_4_DDL_VERSION;
+  }
+
+  /** Refuses {@code operation}, which is safe only at {@link #RELEASE_5}, below that level. */
+  public static void requireRelease5(int featureLevel, String operation) {
+    if (featureLevel < RELEASE_5) {
+      throw new RequestException(
+          ErrorCode.UNPROCESSABLE, UpgradeMessage.formatRefusal(operation, RELEASE_5));
+    }
+  }
 
   /** Returns the level at which this release writes a lake that has {@code rules}. */
   static int resolve(LakeConfig config, LogRules rules) {

@@ -5,7 +5,7 @@ package io.snaproll.lake;
  * ones too, and raises such a lake to {@code min} when it starts.
  */
 public record FeatureLevelRange(int min, int max) {
-  public static final FeatureLevelRange SUPPORTED = new FeatureLevelRange(4, 4);
+  public static final FeatureLevelRange SUPPORTED = new FeatureLevelRange(4, 5);
 
   /** Stands for releases 1 to 3, whose members stored no range. */
   static final FeatureLevelRange UNADVERTISED = new FeatureLevelRange(1, 3);

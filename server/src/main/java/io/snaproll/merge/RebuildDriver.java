@@ -9,6 +9,7 @@ import io.snaproll.cluster.Peers;
 import io.snaproll.cluster.Proposer;
 import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.FeatureLevel;
 import io.snaproll.lake.FullRebuild;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
@@ -161,7 +162,9 @@ public final class RebuildDriver {
         schema.namedViews().stream()
             .map(view -> "REFRESH MATERIALIZED VIEW \"" + view.name() + "\";")
             .collect(joining("\n"));
-    SchemaDefinition definition = SchemaDefinition.capture(schema, ddl);
+    SchemaDefinition definition =
+        SchemaDefinition.capture(
+            schema, ddl, FeatureLevel.getDdlVersion(log.getState().getFeatureLevel()));
     DdlLimits.checkViewCount(
         schema.views().size(), definition.compileChange(schema), lake.config().shardCount());
     int stepCount = Backfill.computeStepCount(log.getState().getLatest().totalRowCount());

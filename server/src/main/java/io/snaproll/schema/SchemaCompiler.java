@@ -51,15 +51,13 @@ final class SchemaCompiler {
     tableStatements = new TableStatements(script, tables, viewStatements, sources, arrangements);
   }
 
-  static SchemaDefinition validateDdl(@Nullable Schema base, String ddl) {
+  static SchemaDefinition validateDdl(@Nullable Schema base, String ddl, int ddlVersion) {
     ZoneResolver zones = new ZoneResolver(base, null);
-    SchemaCompiler compiler =
-        new SchemaCompiler(
-            true, base, SchemaDefinition.CURRENT_DDL_VERSION, zones, new TreeMap<>());
+    SchemaCompiler compiler = new SchemaCompiler(true, base, ddlVersion, zones, new TreeMap<>());
     Schema schema = CompilerThread.runCompiler(() -> compiler.compileScript(ddl));
     DdlLimits.checkTableSizes(
         base == null ? List.of() : base.declaredTables(), schema.declaredTables());
-    return zones.createDefinition(ddl, compiler.plans);
+    return zones.createDefinition(ddl, ddlVersion, compiler.plans);
   }
 
   static Schema compile(@Nullable Schema base, SchemaDefinition definition) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param ddlVersion fixes the meaning of {@code ddl}. Version 1 was stored without this field; it
  *     has no GRANT, and its CREATE MATERIALIZED VIEW grants the view to sellers. Version 3 ignores
  *     trailing spaces beside a CHAR(n), refuses an ambiguous zone in a column, limits the text of a
- *     group, and may replace the rules that no view uses.
+ *     group, and may replace the rules that no view uses. Version 4 is that of feature level 5.
  * @param zoneDatabase an encoded {@link ZoneDatabase}, if {@code ddl} is the first to need one
  * @param plans by view id, for each view of {@code ddl} that has a join. From feature level 4.
  * @param viewSwitch the effect of a change that the log derived, whose {@code ddl} only describes
@@ -30,7 +30,9 @@ public record SchemaDefinition(
   static final int EXPLICIT_GRANT_DDL_VERSION = 2;
   static final int POSTGRES_TEXT_DDL_VERSION = 3;
   static final int GROUP_LIMIT_DDL_VERSION = 3;
-  static final int CURRENT_DDL_VERSION = 3;
+  public static final int RELEASE_4_DDL_VERSION = 3;
+  public static final int RELEASE_5_DDL_VERSION = 4;
+  static final int CURRENT_DDL_VERSION = RELEASE_5_DDL_VERSION;
 
   public SchemaDefinition {
     ddlVersion = Objects.requireNonNullElse(ddlVersion, IMPLICIT_GRANT_DDL_VERSION);
@@ -67,7 +69,12 @@ public record SchemaDefinition(
 
   /** Like {@link #capture(String)}, for a change of {@code base} unless that is null. */
   public static SchemaDefinition capture(@Nullable Schema base, String ddl) {
-    return SchemaCompiler.validateDdl(base, ddl);
+    return capture(base, ddl, CURRENT_DDL_VERSION);
+  }
+
+  /** Like {@link #capture(Schema, String)}, for a lake whose level fixes {@code ddlVersion}. */
+  public static SchemaDefinition capture(@Nullable Schema base, String ddl, int ddlVersion) {
+    return SchemaCompiler.validateDdl(base, ddl, ddlVersion);
   }
 
   /**
@@ -75,7 +82,11 @@ public record SchemaDefinition(
    */
   public static SchemaDefinition ofDiscard(Table table) {
     return new SchemaDefinition(
-        CurrentRowsStatements.formatDiscard(table), Map.of(), CURRENT_DDL_VERSION, null, Map.of());
+        CurrentRowsStatements.formatDiscard(table),
+        Map.of(),
+        RELEASE_4_DDL_VERSION,
+        null,
+        Map.of());
   }
 
   /** Returns whether {@link #ofDiscard} could have returned this. It compiles nothing. */

@@ -106,13 +106,13 @@ final class ZoneResolver {
   }
 
   /** Returns the stored form of {@code ddl}, which has been compiled with this resolver. */
-  SchemaDefinition createDefinition(String ddl, Map<Integer, ViewPlan> plans) {
+  SchemaDefinition createDefinition(String ddl, int ddlVersion, Map<Integer, ViewPlan> plans) {
     return new SchemaDefinition(
         ddl,
         new TreeMap<>(
             Maps.filterEntries(
                 zones, zone -> !zone.getValue().equals(baseZones.get(zone.getKey())))),
-        SchemaDefinition.CURRENT_DDL_VERSION,
+        ddlVersion,
         findDatabase()
             .map(ZoneDatabase::getEncoded)
             .filter(

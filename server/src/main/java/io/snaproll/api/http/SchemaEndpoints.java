@@ -9,6 +9,7 @@ import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.FeatureLevel;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.OperatorReport;
@@ -213,7 +214,8 @@ final class SchemaEndpoints {
     List<String> warnings;
     try {
       DdlLimits.checkHistory(lake.catalog().getVersions().history().sumDdlLength(baseVersion), ddl);
-      definition = SchemaDefinition.capture(schemas.get(baseVersion), ddl);
+      int ddlVersion = FeatureLevel.getDdlVersion(log.getState().getFeatureLevel());
+      definition = SchemaDefinition.capture(schemas.get(baseVersion), ddl, ddlVersion);
       Schema changed = definition.compileChange(schemas.get(baseVersion));
       DdlLimits.checkViewCount(
           schemas.get(baseVersion).views().size(), changed, lake.config().shardCount());
