@@ -138,6 +138,7 @@ paths:
                 columns: { type: array, items: { type: string } }
                 keys: { type: array, maxItems: 10000, items: { type: array, items: { type: string } } }
                 part_ids: { type: array, items: { type: string }, description: Staged parts whose keys are erased too. }
+                base_version: { type: integer, description: The schema version at which the keys were selected. 409 if the table or a column was replaced since. }
             example: { table: refunds, columns: [reason], keys: [[r-1]] }
       responses:
         "200": { $ref: "#/components/responses/Erasure" }

@@ -14,7 +14,16 @@ final class ErasureRules {
   private final ErasureParts parts;
   private Erasures erasures;
 
-  ErasureRules(SchemaCatalog catalog, Packs packs, ErasureParts parts, Erasures erasures) {
+  /** Supplies {@link Erasures#readableSchemaVersions} for the entry that is being applied. */
+  private final Supplier<List<Integer>> readableVersions;
+
+  ErasureRules(
+      SchemaCatalog catalog,
+      Packs packs,
+      ErasureParts parts,
+      Erasures erasures,
+      Supplier<List<Integer>> readableVersions) {
+    this.readableVersions = readableVersions;
     this.catalog = catalog;
     this.packs = packs;
     this.parts = parts;
@@ -24,6 +33,17 @@ final class ErasureRules {
 
   Erasures getErasures() {
     return erasures;
+  }
+
+  /** Records the readable versions for a last erasure that started below feature level 5. */
+  void applyFeatureLevel(long entryId) {
+    if (erasures.count() > 0 && erasures.readableSchemaVersions().isEmpty()) {
+      List<Integer> versions = readableVersions.get();
+      if (!versions.isEmpty()) {
+        erasures = erasures.withReadableSchemaVersions(versions, entryId);
+        catalog.publishErasures(erasures);
+      }
+    }
   }
 
   /** Returns the refusal of a command that could bring erased values back, or depend on them. */
@@ -97,7 +117,10 @@ final class ErasureRules {
         if (parts.queueParts(partIds, erasure.tableId()) instanceof Outcome.Refused refused) {
           return refused;
         }
-        erasures = erasures.rewritesData() ? erasures : erasures.start(erasure, entryId);
+        erasures =
+            erasures.rewritesData()
+                ? erasures
+                : erasures.start(erasure, readableVersions.get(), entryId);
       }
       case Command.ReportErasedBuckets(int number, int erasedCount) -> {
         if (isCurrent(number, Phase.KEY_INDEX)) {
@@ -136,7 +159,7 @@ final class ErasureRules {
     if (part != null) {
       Erasure next =
           new Erasure(part.tableId(), erasures.last().columnIndexes(), part.decodeKeys());
-      erasures = erasures.start(next, entryId);
+      erasures = erasures.start(next, readableVersions.get(), entryId);
     }
   }
 

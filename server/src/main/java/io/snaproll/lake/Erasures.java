@@ -1,9 +1,11 @@
 package io.snaproll.lake;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param updateSnapshotId the last entry that changed this record
  * @param rewriteSnapshotId the last entry that rewrote a pack
  * @param columnIndexesByTableId the columns of all erasures past {@link Phase#KEY_INDEX}
+ * @param readableSchemaVersions those of the retained, pinned and tagged snapshots when the last
+ *     erasure started, or when the lake reached feature level 5; empty below that level
  */
 public record Erasures(
     int count,
@@ -32,10 +36,20 @@ public record Erasures(
     long progress,
     long updateSnapshotId,
     long rewriteSnapshotId,
-    Map<Integer, List<Integer>> columnIndexesByTableId) {
+    Map<Integer, List<Integer>> columnIndexesByTableId,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> readableSchemaVersions) {
   public static final Erasures NONE =
       new Erasures(
-          0, new Erasure(0, List.of(), List.of()), Phase.COMPLETE, 0, 0, 0, 0, 0, Map.of());
+          0,
+          new Erasure(0, List.of(), List.of()),
+          Phase.COMPLETE,
+          0,
+          0,
+          0,
+          0,
+          0,
+          Map.of(),
+          List.of());
 
   /** What the last erasure is removing the values from. */
   public enum Phase {
@@ -43,6 +57,15 @@ public record Erasures(
     EVENT_FILES,
     REPLACED_FILES,
     COMPLETE
+  }
+
+  public Erasures {
+    readableSchemaVersions = Objects.requireNonNullElse(readableSchemaVersions, List.of());
+  }
+
+  /** Counts the erasures whose values have left the lake. */
+  public int countCompleted() {
+    return phase == Phase.COMPLETE ? count : count - 1;
   }
 
   /** Counts the erasures that every key index must have applied to be used. */
@@ -70,6 +93,21 @@ public record Erasures(
             || (files.isSmall() && files.minBaseSnapshotId() < cutoffSnapshotId));
   }
 
+  /**
+   * Returns whether {@code view}, of a schema before the last erasure, may have had values that an
+   * erasure has since changed. An erasure is refused while a readable snapshot has a view of its
+   * columns, other than current rows, and no snapshot with such a view becomes readable again. So
+   * the views of {@link #readableSchemaVersions} were created after every erasure of their columns.
+   */
+  public boolean affects(View view, SchemaCatalog.Versions versions) {
+    return last.isReadBy(view)
+        || (hasColumnOf(view)
+            && (versions.schemas().stream()
+                    .filter(schema -> schema.findView(view.id()).isPresent())
+                    .noneMatch(schema -> readableSchemaVersions.contains(schema.version()))
+                || versions.listDiscardedViewIds().contains(view.id())));
+  }
+
   /** Returns whether {@code view} reads a column of an erasure past {@link Phase#KEY_INDEX}. */
   public boolean hasColumnOf(View view) {
     return findColumnOf(view) != null;
@@ -87,7 +125,7 @@ public record Erasures(
     return null;
   }
 
-  Erasures start(Erasure erasure, long entryId) {
+  Erasures start(Erasure erasure, List<Integer> readableVersions, long entryId) {
     return new Erasures(
         count + 1,
         erasure,
@@ -97,7 +135,22 @@ public record Erasures(
         0,
         entryId,
         rewriteSnapshotId,
-        columnIndexesByTableId);
+        columnIndexesByTableId,
+        readableVersions);
+  }
+
+  public Erasures withReadableSchemaVersions(List<Integer> versions, long entryId) {
+    return new Erasures(
+        count,
+        last,
+        phase,
+        startSnapshotId,
+        cutoffSnapshotId,
+        progress,
+        entryId,
+        rewriteSnapshotId,
+        columnIndexesByTableId,
+        versions);
   }
 
   Erasures recordBuckets(int erasedCount, int bucketCount, long entryId) {
@@ -118,7 +171,8 @@ public record Erasures(
         0,
         entryId,
         rewriteSnapshotId,
-        columns);
+        columns,
+        readableSchemaVersions);
   }
 
   Erasures recordRewrite(long lastSnapshotId, long entryId) {
@@ -147,6 +201,7 @@ public record Erasures(
         newProgress,
         entryId,
         rewriteId,
-        columnIndexesByTableId);
+        columnIndexesByTableId,
+        readableSchemaVersions);
   }
 }

@@ -50,7 +50,9 @@ public final class LakeState {
     snapshots = new RetainedSnapshots(manifest.snapshotTimes(), manifest.snapshots());
     packs = new Packs(manifest.packs(), manifest.replacedFiles());
     erasureParts = new ErasureParts(manifest.erasureParts());
-    erasureRules = new ErasureRules(catalog, packs, erasureParts, manifest.erasures());
+    erasureRules =
+        new ErasureRules(
+            catalog, packs, erasureParts, manifest.erasures(), this::listReadableSchemaVersions);
     fullRebuildRules =
         new FullRebuildRules(catalog, schemaChanges, erasureRules, manifest.fullRebuild());
     purgeRules = new PurgeRules(schemaChanges, packs);
@@ -473,7 +475,14 @@ public final class LakeState {
     FeatureLevel.requireSupported(newRules.featureLevel());
     cursors.applyRules(rules, newRules);
     rules = newRules;
+    erasureRules.applyFeatureLevel(latest.id() + 1);
     return new Outcome.Applied();
+  }
+
+  private List<Integer> listReadableSchemaVersions() {
+    return rules.featureLevel() >= FeatureLevel.RELEASE_5
+        ? getRetention().listSchemaVersions(schemaChanges.getHistory())
+        : List.of();
   }
 
   private Outcome raiseFeatureLevel(int featureLevel) {

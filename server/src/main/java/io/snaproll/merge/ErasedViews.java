@@ -35,7 +35,8 @@ record ErasedViews(Erasures erasures, TablePurges purges, SchemaCatalog catalog)
 
   /** Returns whether {@code view} of {@code schema} may see erased values. */
   boolean contains(Schema schema, View view) {
-    return purges.isReadBy(view) || readsErasedColumn(schema, view);
+    return purges.isReadBy(view)
+        || (readsErasedColumn(schema, view) && erasures.affects(view, catalog.getVersions()));
   }
 
   private boolean readsErasedColumn(Schema schema, View view) {
@@ -52,15 +53,22 @@ record ErasedViews(Erasures erasures, TablePurges purges, SchemaCatalog catalog)
             && erasures.last().isReadBy(view));
   }
 
-  /** Returns the index of the second chunk of {@code snapshotId}. The first always has 0. */
+  /**
+   * Returns the index of the second chunk of {@code snapshotId}. The first always has 0. A view
+   * that no erasure affects counts here too, because a replay below feature level 5 omitted it.
+   */
   int getSecondChunkIndex(long snapshotId) {
     Schema schema = catalog.getVersions().findSchema(snapshotId);
     if (!(precedesErasure(schema) || purges.hasTableOf(schema))
-        || schema.views().stream().noneMatch(view -> contains(schema, view))) {
+        || schema.views().stream()
+            .noneMatch(view -> purges.isReadBy(view) || readsErasedColumn(schema, view))) {
       return 1;
     }
     int stateNumber =
-        2 * erasures.count() + (erasures.rewritesData() ? 0 : 1) + purges.tables().size();
+        2 * erasures.count()
+            + (erasures.rewritesData() ? 0 : 1)
+            + purges.tables().size()
+            + (erasures.readableSchemaVersions().isEmpty() ? 0 : 1);
     return (1 + stateNumber % INDEX_RANGE_COUNT) * INDEX_RANGE_LENGTH;
   }
 

@@ -3,12 +3,14 @@ package io.snaproll.api.http;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.snaproll.cluster.LogFollower;
 import io.snaproll.cluster.Proposer;
+import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Erasure;
 import io.snaproll.lake.ErasurePart;
 import io.snaproll.lake.Erasures;
+import io.snaproll.lake.FeatureLevel;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
@@ -20,7 +22,6 @@ import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.ValueText;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -60,12 +61,18 @@ final class ErasureEndpoints {
   }
 
   CompletableFuture<ApiResponse> startErasure(ApiRequest request) {
-    JsonNode body = request.readObject(Set.of("table", "columns", "keys", "part_ids"));
+    JsonNode body =
+        request.readObject(Set.of("table", "columns", "keys", "part_ids", "base_version"));
     long baseSnapshotId = log.getState().getLatest().id();
     SchemaCatalog.Versions versions = lake.catalog().getVersions();
     Table table = TableEndpoint.getTable(versions.getLatest(), body.path("table").asString(""));
+    List<String> columnNames = readTexts(body.path("columns"), "columns");
+    Long baseVersion = ApiRequest.readInteger(body, "base_version", 0, Integer.MAX_VALUE);
+    if (baseVersion != null) {
+      checkSameColumns(versions, baseVersion.intValue(), table, columnNames);
+    }
     List<Integer> columnIndexes =
-        readTexts(body.path("columns"), "columns").stream()
+        columnNames.stream()
             .flatMap(name -> listErasableIndexes(versions, table, name).stream())
             .distinct()
             .sorted()
@@ -76,6 +83,7 @@ final class ErasureEndpoints {
         parts.isMissingNode() || (parts.isArray() && parts.isEmpty())
             ? List.of()
             : readTexts(parts, "part_ids");
+    checkReplayKeepsViews(versions, !partIds.isEmpty());
     var command = new Command.StartErasure(erasure, versions.getLatest().version(), partIds);
     Command.ChangeSchema rowsChange = createRowsChange(versions, table);
     return sourceCheck
@@ -83,6 +91,50 @@ final class ErasureEndpoints {
         .thenApply(checked -> checked.withRowsChange(rowsChange))
         .thenCompose(checked -> Proposals.propose(proposer, baseSnapshotId, checked))
         .thenApply(_ -> getProgress());
+  }
+
+  /** The keys were selected at {@code baseVersion}, where the names must have had the same ids. */
+  private static void checkSameColumns(
+      SchemaCatalog.Versions versions, int baseVersion, Table table, List<String> columnNames) {
+    if (baseVersion >= versions.schemas().size()) {
+      throw RequestException.unavailable(
+          "this node has not read base_version=%d yet; retry".formatted(baseVersion));
+    }
+    Table base = versions.schemas().get(baseVersion).findTable(table.name()).orElse(null);
+    if (base == null
+        || base.id() != table.id()
+        || !columnNames.stream()
+            .allMatch(
+                name -> base.listIndexesEverNamed(name).equals(table.listIndexesEverNamed(name)))) {
+      throw new RequestException(
+          ErrorCode.CONFLICT,
+          "table %s or one of columns=%s was replaced after base_version=%d; select the keys again"
+              .formatted(table, columnNames, baseVersion));
+    }
+  }
+
+  /**
+   * Below feature level 5, a replay gives no operator state to a view that reads a column of an
+   * earlier erasure and is dropped when an erasure, or one of its parts, starts.
+   */
+  private void checkReplayKeepsViews(SchemaCatalog.Versions versions, boolean hasParts) {
+    Erasures erasures = log.getState().getErasures();
+    streamReadableSchemas(versions, log.getState().getRetention())
+        .flatMap(schema -> schema.views().stream())
+        .filter(view -> !view.operators().isEmpty() && erasures.hasColumnOf(view))
+        .filter(view -> hasParts || versions.getLatest().findView(view.id()).isEmpty())
+        .findFirst()
+        .ifPresent(
+            view ->
+                FeatureLevel.requireRelease5(
+                    log.getState().getFeatureLevel(),
+                    "an erasure beside view %s, which reads the erased column %s at a retained, pinned or tagged snapshot,"
+                        .formatted(view, erasures.findColumnOf(view))));
+  }
+
+  private static Stream<Schema> streamReadableSchemas(
+      SchemaCatalog.Versions versions, Retention retention) {
+    return retention.listSchemaVersions(versions.history()).stream().map(versions.schemas()::get);
   }
 
   /** Returns null if no snapshot has current rows of the table. */
@@ -145,14 +197,7 @@ final class ErasureEndpoints {
           "column " + name + " cannot be erased: it is a key or the version");
     }
     Retention retention = log.getState().getRetention();
-    List<Schema> schemas = versions.schemas();
-    Stream.concat(
-            schemas
-                .subList(
-                    versions.history().findVersion(retention.oldestSnapshotId()), schemas.size())
-                .stream(),
-            Arrays.stream(retention.listHeldSnapshotIds()).mapToObj(versions::findSchema))
-        .distinct()
+    streamReadableSchemas(versions, retention)
         .flatMap(
             schema -> {
               List<Integer> rowViewIds = schema.listRowViewIds(table.id());

@@ -16,6 +16,7 @@ import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Outcome;
 import io.snaproll.lake.PinLimits;
 import io.snaproll.lake.Rebuild;
+import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.lake.SnapshotTimeline;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.WorkLimits;
@@ -143,9 +144,10 @@ final class SnapshotEndpoints {
   }
 
   private void checkNoViewReadsErasedColumn(Erasures erasures, long snapshotId) {
-    for (View view : lake.catalog().getVersions().findShardSchema(snapshotId).views()) {
+    SchemaCatalog.Versions versions = lake.catalog().getVersions();
+    for (View view : versions.findShardSchema(snapshotId).views()) {
       String columnName = erasures.findColumnOf(view);
-      if (columnName != null) {
+      if (columnName != null && erasures.affects(view, versions)) {
         throw new RequestException(
             ErrorCode.CONFLICT,
             "snapshot=%d cannot be rebuilt: its view %s reads the erased column %s"

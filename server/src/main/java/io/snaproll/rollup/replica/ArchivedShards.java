@@ -45,7 +45,10 @@ public final class ArchivedShards {
   private static final int MIN_WEIGHED_VIEW_COUNT = 2;
   private static final long MAX_WEIGHT_BYTES = 32L << 20;
 
-  private record Key(int shardId, long checkpointId) {}
+  /**
+   * An erasure rewrites checkpoints under their ids, so its completion ends all earlier entries.
+   */
+  private record Key(int shardId, long checkpointId, int completedErasureCount) {}
 
   private final Environment environment;
   private final Lake lake;
@@ -80,8 +83,13 @@ public final class ArchivedShards {
   }
 
   Collection<Shard> listShards() {
+    cache.asMap().keySet().removeIf(key -> !key.equals(createKey(key.shardId, key.checkpointId)));
     cache.cleanUp();
     return cache.asMap().values();
+  }
+
+  private Key createKey(int shardId, long checkpointId) {
+    return new Key(shardId, checkpointId, lake.catalog().getErasures().countCompleted());
   }
 
   /** Returns whether {@code shard} has a snapshot, and all that {@code filters} select is local. */
@@ -165,7 +173,7 @@ public final class ArchivedShards {
     } catch (CorruptDataException | SnapshotUnavailableException e) {
       LOG.atInfo().addKeyValue("error", e).log("Cannot load the pages of a query");
       catalog.getSegments().forgetSegments(shard.listSegments());
-      cache.invalidate(new Key(shardId, shard.snapshotId()));
+      cache.invalidate(createKey(shardId, shard.snapshotId()));
       return null;
     }
   }
@@ -184,7 +192,8 @@ public final class ArchivedShards {
 
   private @Nullable Shard findCached(int shardId, List<Query> queries, long snapshotId) {
     Long checkpointId = checkpoints.getIds(shardId).ceiling(snapshotId);
-    Shard shard = checkpointId == null ? null : cache.getIfPresent(new Key(shardId, checkpointId));
+    Shard shard =
+        checkpointId == null ? null : cache.getIfPresent(createKey(shardId, checkpointId));
     return shard != null && canRead(shard, queries, snapshotId) ? shard : null;
   }
 
@@ -195,6 +204,7 @@ public final class ArchivedShards {
     if (cached != null || checkpointId == null) {
       return cached;
     }
+    Key key = createKey(shardId, checkpointId);
     try {
       Checkpoint checkpoint = catalog.getWriter().readAndMigrate(shardId, checkpointId);
       if (checkpoint == null) {
@@ -209,7 +219,7 @@ public final class ArchivedShards {
               checkpoint.firstSnapshotId(),
               checkpointId,
               catalog.getSegments().openShared(checkpoint));
-      cache.put(new Key(shardId, checkpointId), shard);
+      cache.put(key, shard);
       return shard;
     } catch (CorruptDataException e) {
       return null;

@@ -9,7 +9,6 @@ import io.snaproll.rollup.ShardEncoder;
 import io.snaproll.rollup.segment.SegmentReference;
 import io.snaproll.schema.View;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,7 +27,7 @@ public final class ErasedRollups {
 
   public ErasedRollups(Lake lake, Retention retention) {
     this.lake = lake;
-    Erasures erasures = lake.catalog().getErasures();
+    Erasures erasures = getErasures(lake.catalog(), retention);
     SchemaCatalog.Versions versions = lake.catalog().getVersions();
     startSnapshotId = erasures.startSnapshotId();
     boolean isRunning = erasures.phase() != Erasures.Phase.COMPLETE;
@@ -37,21 +36,22 @@ public final class ErasedRollups {
         versions.schemas().stream()
             .limit(!isRunning ? 0 : versions.history().findVersion(startSnapshotId))
             .flatMap(schema -> schema.views().stream())
-            .filter(
-                view ->
-                    erasures.last().isReadBy(view)
-                        || discardedIds.contains(view.id())
-                        || (erasures.hasColumnOf(view) && !isHeld(view, versions, retention)))
+            .distinct()
+            .filter(view -> discardedIds.contains(view.id()) || erasures.affects(view, versions))
             .map(View::id)
             .filter(id -> versions.findSchema(startSnapshotId).findView(id).isEmpty())
             .distinct()
             .toList();
   }
 
-  /** A pinned or tagged view of an erased column was created after that erasure. */
-  private static boolean isHeld(View view, SchemaCatalog.Versions versions, Retention retention) {
-    return Arrays.stream(retention.listHeldSnapshotIds())
-        .anyMatch(id -> versions.findSchema(id).findView(view.id()).isPresent());
+  /** Below feature level 5 the log has no readable versions, so the present ones stand in. */
+  private static Erasures getErasures(SchemaCatalog catalog, Retention retention) {
+    Erasures erasures = catalog.getErasures();
+    return erasures.readableSchemaVersions().isEmpty()
+        ? erasures.withReadableSchemaVersions(
+            retention.listSchemaVersions(catalog.getVersions().history()),
+            erasures.updateSnapshotId())
+        : erasures;
   }
 
   boolean existIn(ShardCheckpoints checkpoints, int shardId, long checkpointId) throws IOException {

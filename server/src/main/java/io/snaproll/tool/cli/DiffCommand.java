@@ -49,8 +49,7 @@ final class DiffCommand extends BaseCommand {
     Table table = rowOptions.getTable(snapshot.getSchema());
     snapshot.checkComplete(table, fromId);
     snapshot.checkComplete(table, toId);
-    Map<Integer, List<String>> filter =
-        rowOptions.parseFilter(table, /* allowsDroppedColumns= */ false);
+    Map<Integer, List<String>> filter = rowOptions.parseFilter(table);
     try (Workspace workspace = workspaceOptions.createWorkspace(getErr())) {
       long rowCount =
           new RowHistory(lake, snapshot, table, workspace, getErr())

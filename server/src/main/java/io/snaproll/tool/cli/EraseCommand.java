@@ -3,6 +3,7 @@ package io.snaproll.tool.cli;
 import com.google.common.base.Stopwatch;
 import io.snaproll.common.Json;
 import io.snaproll.lake.Erasure;
+import io.snaproll.lake.FeatureLevel;
 import io.snaproll.lake.Lake;
 import io.snaproll.schema.Table;
 import io.snaproll.tool.client.NodeClient;
@@ -13,6 +14,7 @@ import io.snaproll.tool.verify.Workspace;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -68,10 +70,8 @@ final class EraseCommand extends BaseCommand {
     LakeMatch.checkHistory(lake, client);
     SnapshotSql snapshot = SnapshotSql.load(lake, null);
     Table table = rowOptions.getTable(snapshot.getSchema());
-    columnNames.forEach(
-        name -> RowOptions.getColumnIndex(table, name, /* allowsDroppedColumns= */ true));
-    Map<Integer, List<String>> filter =
-        rowOptions.parseFilter(table, /* allowsDroppedColumns= */ true);
+    columnNames.forEach(name -> RowOptions.listColumnIndexes(table, name));
+    List<Map<Integer, List<String>>> filter = rowOptions.parseHistoryFilter(table);
     if (filter.isEmpty()) {
       throw new IllegalArgumentException("--where is required");
     }
@@ -87,7 +87,7 @@ final class EraseCommand extends BaseCommand {
     Progress progress =
         keys.isEmpty()
             ? fetchProgress(client, Duration.ZERO)
-            : startErasure(client, table, partitionKeys(keys));
+            : startErasure(client, snapshot, table, partitionKeys(keys));
     if (!progress.phase.equals("complete")) {
       awaitCompletion(client, progress);
     }
@@ -113,23 +113,29 @@ final class EraseCommand extends BaseCommand {
   }
 
   /** The cluster has all other parts before the first starts, so it erases every key or none. */
-  private Progress startErasure(NodeClient client, Table table, List<List<List<String>>> parts)
+  private Progress startErasure(
+      NodeClient client, SnapshotSql snapshot, Table table, List<List<List<String>>> parts)
       throws IOException, InterruptedException {
     List<String> partIds = new ArrayList<>();
     for (List<List<String>> part : parts.subList(1, parts.size())) {
       var fields = Map.of("table", table.name(), "keys", part);
       partIds.add(client.callJson("POST", PATH + "/parts", fields, StagedPart.class).partId);
     }
-    var fields =
-        Map.of(
-            "table",
-            table.name(),
-            "columns",
-            columnNames,
-            "keys",
-            parts.getFirst(),
-            "part_ids",
-            partIds);
+    Map<String, Object> fields =
+        new HashMap<>(
+            Map.of(
+                "table",
+                table.name(),
+                "columns",
+                columnNames,
+                "keys",
+                parts.getFirst(),
+                "part_ids",
+                partIds));
+    // A node of release 4 refuses the field.
+    if (snapshot.getFeatureLevel() >= FeatureLevel.RELEASE_5) {
+      fields.put("base_version", snapshot.getSchema().version());
+    }
     return client.callJson("POST", PATH, fields, Progress.class);
   }
 

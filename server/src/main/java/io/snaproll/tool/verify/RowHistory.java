@@ -3,6 +3,7 @@ package io.snaproll.tool.verify;
 import static io.snaproll.tool.verify.Sql.joinList;
 import static io.snaproll.tool.verify.Sql.quoteName;
 import static io.snaproll.tool.verify.Sql.quoteText;
+import static java.util.stream.Collectors.joining;
 
 import io.snaproll.common.Json;
 import io.snaproll.lake.Lake;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Searches the events of one table up to a snapshot in DuckDB. It scans the files in batches, so
@@ -50,14 +52,16 @@ public final class RowHistory {
   }
 
   /**
-   * Returns the keys of which any version matches {@code filter}, which has the accepted values by
-   * column index.
+   * Returns the keys of which any version meets all {@code conditions}. A condition has the
+   * accepted values by column index, and is met by any of its columns.
    */
-  public List<List<String>> findKeys(Map<Integer, List<String>> filter) throws IOException {
-    scanEvents(
-        "_keys",
-        "SELECT DISTINCT %s FROM _events WHERE %s".formatted(key, formatFilter(filter)),
-        0);
+  public List<List<String>> findKeys(List<Map<Integer, List<String>>> conditions)
+      throws IOException {
+    String filter =
+        conditions.stream()
+            .map(condition -> streamMatches(condition).collect(joining(" OR ", "(", ")")))
+            .collect(joining(" AND "));
+    scanEvents("_keys", "SELECT DISTINCT %s FROM _events WHERE %s".formatted(key, filter), 0);
     List<Integer> indexes = table.keyColumnIndexes();
     return database
         .queryStrings(
@@ -176,15 +180,19 @@ public final class RowHistory {
   }
 
   private String formatFilter(Map<Integer, List<String>> filter) {
-    StringBuilder condition = new StringBuilder("true");
-    filter.forEach(
-        (index, texts) ->
-            condition.append(
-                " AND %s IN (%s)"
+    return filter.isEmpty() ? "true" : streamMatches(filter).collect(joining(" AND "));
+  }
+
+  private Stream<String> streamMatches(Map<Integer, List<String>> textsByColumnIndex) {
+    return textsByColumnIndex.entrySet().stream()
+        .map(
+            entry ->
+                "%s IN (%s)"
                     .formatted(
-                        TableSql.formatAlias(index),
-                        joinList(texts, text -> formatLiteral(getColumn(index), text)))));
-    return condition.toString();
+                        TableSql.formatAlias(entry.getKey()),
+                        joinList(
+                            entry.getValue(),
+                            text -> formatLiteral(getColumn(entry.getKey()), text))));
   }
 
   /** DuckDB's cast would round, so the text is checked first. */

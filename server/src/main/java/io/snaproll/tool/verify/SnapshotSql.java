@@ -71,6 +71,10 @@ public final class SnapshotSql {
     return new SnapshotSql(lake, manifest, snapshotId);
   }
 
+  public int getFeatureLevel() {
+    return manifest.rules().featureLevel();
+  }
+
   /** Returns the schema at the snapshot. */
   public Schema getSchema() {
     return lake.catalog().getVersions().findSchema(snapshotId);
