@@ -1,5 +1,8 @@
 package io.snaproll.schema;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,6 +18,7 @@ public record TableDescription(String name, List<Field> columns, String versionC
    *
    * @param scale the number of fraction digits of a DECIMAL, and otherwise 0
    * @param defaultValue the text of the value that an event gets if it omits the column
+   * @param formerNames those that RENAME COLUMN has replaced
    */
   public record Field(
       String name,
@@ -22,10 +26,12 @@ public record TableDescription(String name, List<Field> columns, String versionC
       int scale,
       boolean nullable,
       boolean primaryKey,
-      @Nullable String defaultValue) {
+      @Nullable String defaultValue,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<String> formerNames) {
     public Field(
         String name, ColumnType.Kind type, int scale, boolean nullable, boolean primaryKey) {
-      this(name, type, scale, nullable, primaryKey, null);
+      this(name, type, scale, nullable, primaryKey, null, List.of());
     }
   }
 
@@ -48,7 +54,8 @@ public record TableDescription(String name, List<Field> columns, String versionC
         column.type().scale(),
         column.nullable(),
         table.keyColumnIndexes().contains(columnIndex),
-        defaultValue == null ? null : defaultValue.getText());
+        defaultValue == null ? null : defaultValue.getText(),
+        table.getDetails(columnIndex).formerNames());
   }
 
   /** Returns a schema of only this table, without its constraints, that can parse its rows. */

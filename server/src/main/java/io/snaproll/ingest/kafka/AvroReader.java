@@ -16,8 +16,10 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
@@ -38,29 +40,40 @@ final class AvroReader {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
   private static final int MAX_DEPTH = 100;
   private static final int MAX_VALUE_COUNT = 1 << 20;
+  private static final int MAX_DECIMAL_BYTES = 128;
+  private static final String DEBEZIUM_TIME_PREFIX = "io.debezium.time.";
 
   /** Every decimal with so many digits survives a conversion to the binary type and back. */
   private static final int DOUBLE_DIGIT_COUNT = 15;
 
   private static final int FLOAT_DIGIT_COUNT = 6;
 
+  /** An integer whose unit is the {@code connect.name} that Kafka Connect gave its schema. */
+  record ConnectTime(long count, String name) {}
+
+  interface NameSelector {
+    /** Returns one or more of {@code names}, which are a field's name and then its aliases. */
+    List<String> selectNames(List<String> parentPath, List<String> names);
+  }
+
   private final BinaryDecoder decoder;
-  private final Predicate<String> isReadField;
+  private final NameSelector selector;
+  private final List<String> path = new ArrayList<>();
   private final int length;
   private int valueCount;
 
-  private AvroReader(byte[] data, int offset, Predicate<String> isReadField) {
-    this.isReadField = isReadField;
+  private AvroReader(byte[] data, int offset, NameSelector selector) {
+    this.selector = selector;
     length = data.length - offset;
     decoder = DecoderFactory.get().binaryDecoder(data, offset, length, null);
   }
 
   /**
    * Throws an IllegalArgumentException unless the bytes from {@code offset} are one datum. A field
-   * that has been renamed gets that of its aliases which {@code isReadField}.
+   * with aliases gets the names that {@code selector} returns.
    */
-  static JsonNode readDatum(Schema schema, byte[] data, int offset, Predicate<String> isReadField) {
-    AvroReader reader = new AvroReader(data, offset, isReadField);
+  static JsonNode readDatum(Schema schema, byte[] data, int offset, NameSelector selector) {
+    AvroReader reader = new AvroReader(data, offset, selector);
     try {
       JsonNode datum = reader.readValue(schema, 0);
       checkArgument(reader.decoder.isEnd(), "bytes follow the datum");
@@ -82,8 +95,8 @@ final class AvroReader {
     return switch (schema.getType()) {
       case NULL -> NODES.nullNode();
       case BOOLEAN -> NODES.booleanNode(decoder.readBoolean());
-      case INT -> convertInteger(decoder.readInt(), schema.getLogicalType());
-      case LONG -> convertInteger(decoder.readLong(), schema.getLogicalType());
+      case INT -> convertInteger(decoder.readInt(), schema);
+      case LONG -> convertInteger(decoder.readLong(), schema);
       case FLOAT -> convertFloat(Float.toString(decoder.readFloat()), FLOAT_DIGIT_COUNT);
       case DOUBLE -> convertFloat(Double.toString(decoder.readDouble()), DOUBLE_DIGIT_COUNT);
       case ENUM -> NODES.stringNode(schema.getEnumSymbols().get(decoder.readEnum()));
@@ -99,7 +112,12 @@ final class AvroReader {
       case RECORD -> {
         ObjectNode record = NODES.objectNode();
         for (Schema.Field field : schema.getFields()) {
-          record.set(selectName(schema, field), readValue(field.schema(), depth + 1));
+          List<String> names = selectNames(schema, field);
+          JsonNode value = readChild(names.getFirst(), field.schema(), depth + 1);
+          for (String name : names) {
+            checkArgument(
+                record.replace(name, value) == null, "two fields have the alias %s", name);
+          }
         }
         yield record;
       }
@@ -116,7 +134,7 @@ final class AvroReader {
         for (long count = decoder.readMapStart(); count > 0; count = decoder.mapNext()) {
           for (long i = 0; i < count; i++) {
             String key = new String(readBytes(decoder.readLong()), UTF_8);
-            map.set(key, readValue(schema.getValueType(), depth + 1));
+            map.set(key, readChild(key, schema.getValueType(), depth + 1));
           }
         }
         yield map;
@@ -124,13 +142,19 @@ final class AvroReader {
     };
   }
 
-  private String selectName(Schema record, Schema.Field field) {
-    return field.aliases().isEmpty() || isReadField.test(field.name())
-        ? field.name()
-        : field.aliases().stream()
-            .filter(alias -> record.getField(alias) == null && isReadField.test(alias))
-            .findFirst()
-            .orElse(field.name());
+  private JsonNode readChild(String name, Schema schema, int depth) throws IOException {
+    path.add(name);
+    JsonNode value = readValue(schema, depth);
+    path.removeLast();
+    return value;
+  }
+
+  private List<String> selectNames(Schema record, Schema.Field field) {
+    if (field.aliases().isEmpty()) {
+      return List.of(field.name());
+    }
+    Stream<String> aliases = field.aliases().stream().filter(name -> record.getField(name) == null);
+    return selector.selectNames(path, Stream.concat(Stream.of(field.name()), aliases).toList());
   }
 
   private byte[] readBytes(long count) throws IOException {
@@ -140,7 +164,16 @@ final class AvroReader {
     return bytes;
   }
 
-  private static JsonNode convertInteger(long value, @Nullable LogicalType type) {
+  private static JsonNode convertInteger(long value, Schema schema) {
+    LogicalType type = schema.getLogicalType();
+    String connectName = schema.getProp("connect.name");
+    if (type == null && connectName != null) {
+      // Connect's own types count days and milliseconds, as Debezium's of the same names do.
+      String timeName = connectName.replace("org.apache.kafka.connect.data.", DEBEZIUM_TIME_PREFIX);
+      if (timeName.startsWith(DEBEZIUM_TIME_PREFIX)) {
+        return NODES.pojoNode(new ConnectTime(value, timeName));
+      }
+    }
     String name = type == null ? "" : type.getName();
     if (name.equals("date")) {
       return NODES.stringNode(LocalDate.ofEpochDay(value).toString());
@@ -179,9 +212,14 @@ final class AvroReader {
         "is the floating-point %s, which is not exact in %d digits".formatted(text, maxDigitCount));
   }
 
-  private static JsonNode convertBytes(byte[] bytes, @Nullable LogicalType type) {
-    if (type instanceof LogicalTypes.Decimal decimal && bytes.length <= 2 * Long.SIZE) {
+  private JsonNode convertBytes(byte[] bytes, @Nullable LogicalType type) throws IOException {
+    if (type instanceof LogicalTypes.Decimal decimal && bytes.length <= MAX_DECIMAL_BYTES) {
       return NODES.numberNode(new BigDecimal(new BigInteger(bytes), decimal.getScale()));
+    }
+    if (type instanceof LogicalTypes.BigDecimal && bytes.length <= MAX_DECIMAL_BYTES) {
+      AvroReader parts = new AvroReader(bytes, 0, selector);
+      BigInteger unscaled = new BigInteger(parts.readBytes(parts.decoder.readLong()));
+      return NODES.numberNode(new BigDecimal(unscaled, parts.decoder.readInt()));
     }
     if (type != null && type.getName().equals("uuid")) {
       ByteBuffer buffer = ByteBuffer.wrap(bytes);

@@ -46,14 +46,28 @@ final class DebeziumValues {
       }
       return value.isNull() ? value : convertValue(column.type(), value, field);
     } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
-      throw new IllegalArgumentException(
-          "column %s, value %s: %s"
-              .formatted(
-                  column.name(),
-                  ValueText.quote(value.isString() ? value.stringValue() : value.toString()),
-                  e.getMessage()),
-          e);
+      throw createValueError(column, value, e);
     }
+  }
+
+  /** Converts an integer of the time type {@code name}; a column that is no time takes it as is. */
+  static JsonNode convertCount(Column column, JsonNode count, String name) {
+    try {
+      return column.type().isTemporal() ? convertTime(column.type(), count, name) : count;
+    } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
+      throw createValueError(column, count, e);
+    }
+  }
+
+  private static IllegalArgumentException createValueError(
+      Column column, JsonNode value, RuntimeException cause) {
+    return new IllegalArgumentException(
+        "column %s, value %s: %s"
+            .formatted(
+                column.name(),
+                ValueText.quote(value.isString() ? value.stringValue() : value.toString()),
+                cause.getMessage()),
+        cause);
   }
 
   /** Returns whether {@code value} is a negative integer that may have 64 bits. */

@@ -17,8 +17,10 @@ import io.snaproll.schema.Table;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -172,6 +174,14 @@ final class PartitionReader {
 
   boolean hasProgress() {
     return !position.encode().equals(submittedPosition);
+  }
+
+  /**
+   * Returns whether the lake's cursor is no longer this reader's, as after DROP TABLE. A reader
+   * with progress learns that from the refusal of its commit, which also drops its rows.
+   */
+  boolean isOutdated(Function<String, @Nullable String> cursorPositions) {
+    return !Objects.equals(cursorPositions.apply(cursorName), submittedPosition) && !hasProgress();
   }
 
   /** Returns the update that belongs to the rows since the last one. */
@@ -328,7 +338,7 @@ final class PartitionReader {
     } else {
       List<byte[]> rows =
           records.stream()
-              .map(record -> source.decoder().decodeRow(record.value(), table))
+              .map(record -> source.decoder().decodeRow(record.topic(), record.value(), table))
               .toList();
       parseRows(rows, schema, table, options).forEach(output);
     }
@@ -373,6 +383,9 @@ final class PartitionReader {
               ? "; it differs from a column only in case, so map it with --kafka-field"
               : "; add the column, map it with --kafka-field, or start the node with"
                   + " --kafka-skip-unknown");
+    }
+    if (reason.contains("is a former name of column")) {
+      return reason + "; map it with --kafka-optional-field";
     }
     return source.format() == Format.JSON && reason.endsWith("needs a unit")
         ? reason + "; start the node with --kafka-epoch-unit"

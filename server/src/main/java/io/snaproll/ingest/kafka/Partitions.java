@@ -128,7 +128,10 @@ final class Partitions {
         .toList();
   }
 
-  /** Opens new partitions and retries stopped ones. No commit may be in flight. */
+  /**
+   * Opens new partitions and those whose cursor has changed, and retries stopped ones. No commit
+   * may be in flight.
+   */
   void openReaders(Consumer<RowBatch> output) {
     cursorsByTable.clear();
     long nowMillis = environment.monotonicMillis();
@@ -151,6 +154,10 @@ final class Partitions {
         stops.put(
             partition,
             new Stop(stop.offset, stop.reason, nowMillis + RETRY_INTERVAL_MILLIS, stop.ofState));
+        openReader(partition, output);
+      } else if (stop == null && reader.isOutdated(log.getState()::findCursorPosition)) {
+        readers.remove(partition);
+        consumer.pause(Set.of(partition));
         openReader(partition, output);
       } else if (stop == null && checksStates) {
         checkState(partition);

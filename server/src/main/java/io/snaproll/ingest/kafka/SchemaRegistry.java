@@ -24,9 +24,17 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -44,13 +52,21 @@ public final class SchemaRegistry {
   private static final int MAX_SCHEMA_COUNT = 1_000;
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
 
+  /** The registry's own codes for an unknown subject, version and schema id. */
+  private static final Set<Integer> NOT_FOUND_CODES = Set.of(40401, 40402, 40403);
+
+  /** A subject's prefix that names its context. */
+  private static final Pattern CONTEXT = Pattern.compile(":\\.[^:]*:");
+
+  /** An id is unique only within a context of the registry, which the topic's subject selects. */
+  private record SchemaKey(String topic, int id) {}
+
   private record Fetch(Future<Schema> result, long startNanos) {}
 
   private final String url;
   private final @Nullable String userInfo;
-  private final HttpClient client =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT).build();
-  private final Cache<Integer, Fetch> fetchesById =
+  private final HttpClient client;
+  private final Cache<SchemaKey, Fetch> fetchesByKey =
       CacheBuilder.newBuilder().maximumSize(MAX_SCHEMA_COUNT).build();
 
   /** Throws an IllegalArgumentException unless the properties have one URL. */
@@ -62,17 +78,40 @@ public final class SchemaRegistry {
           "--kafka-avro needs %s in --kafka-config: one http or https URL, whose credentials belong in %s"
               .formatted(URL_PROPERTY, USER_PROPERTY));
     }
+    client =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(TIMEOUT)
+            .sslContext(createSslContext(properties))
+            .build();
+  }
+
+  /** The properties {@code schema.registry.ssl.*} are those of a Kafka client's {@code ssl.*}. */
+  private static SSLContext createSslContext(Map<String, String> properties) {
+    AbstractConfig config = new AbstractConfig(new ConfigDef(), properties, false);
+    DefaultSslEngineFactory factory = new DefaultSslEngineFactory();
+    try {
+      factory.configure(
+          new ConfigDef()
+              .withClientSslSupport()
+              .parse(config.originalsWithPrefix("schema.registry.")));
+    } catch (KafkaException e) {
+      throw new IllegalArgumentException(
+          "--kafka-config has an invalid schema.registry.ssl.*: " + e.getMessage(), e);
+    }
+    return factory.sslContext();
   }
 
   /** Throws {@link PartitionStoppedException} unless the schema is known by now. */
-  Schema getSchema(int id) {
-    Fetch fetch = fetchesById.getIfPresent(id);
+  Schema getSchema(String topic, int id) {
+    SchemaKey key = new SchemaKey(topic, id);
+    Fetch fetch = fetchesByKey.getIfPresent(key);
     if (fetch == null
         || (fetch.result().state() == Future.State.FAILED
             && System.nanoTime() - fetch.startNanos() > RETRY_INTERVAL.toNanos())) {
-      FutureTask<Schema> task = new FutureTask<>(() -> fetchSchema(id));
+      FutureTask<Schema> task = new FutureTask<>(() -> fetchSchema(key));
       fetch = new Fetch(task, System.nanoTime());
-      fetchesById.put(id, fetch);
+      fetchesByKey.put(key, fetch);
       Thread.ofVirtual().start(task);
     }
     try {
@@ -91,15 +130,16 @@ public final class SchemaRegistry {
     }
   }
 
-  private Schema fetchSchema(int id) throws IOException, InterruptedException {
+  private Schema fetchSchema(SchemaKey key) throws IOException, InterruptedException {
     // A registry accepts invalid names and defaults, and neither affects how a datum is encoded.
     Schema.Parser parser =
         new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
-    return addSchema("/schemas/ids/" + id, parser, new HashSet<>());
+    String path = "/schemas/ids/%d?subject=%s-value".formatted(key.id(), key.topic());
+    return addSchema(path, parser, new HashSet<>());
   }
 
-  /** Parses the schemas that it refers to first. */
-  private Schema addSchema(String path, Schema.Parser parser, Set<String> paths)
+  /** Parses the schemas that it refers to first. Of references with one name, the first counts. */
+  private Schema addSchema(String path, Schema.Parser parser, Set<String> referenceNames)
       throws IOException, InterruptedException {
     JsonNode answer = fetchJson(path);
     String type = answer.path("schemaType").asString("AVRO");
@@ -108,13 +148,17 @@ public final class SchemaRegistry {
     }
     for (JsonNode reference : answer.path("references")) {
       String subject = reference.path("subject").asString();
+      Matcher context = CONTEXT.matcher(answer.path("subject").asString(""));
+      if (context.lookingAt() && !CONTEXT.matcher(subject).lookingAt()) {
+        subject = context.group() + subject;
+      }
       String referencePath =
-          "/subjects/%s/versions/%d"
+          "/subjects/%s/versions/%d?deleted=true"
               .formatted(
                   UrlEscapers.urlPathSegmentEscaper().escape(subject),
                   reference.path("version").asInt());
-      if (paths.add(referencePath)) {
-        var _ = addSchema(referencePath, parser, paths);
+      if (referenceNames.add(reference.path("name").asString(referencePath))) {
+        var _ = addSchema(referencePath, parser, referenceNames);
       }
     }
     return parser.parse(answer.path("schema").asString());
@@ -138,12 +182,20 @@ public final class SchemaRegistry {
     } catch (ExecutionException | TimeoutException e) {
       throw new IOException(e);
     }
-    if (response.statusCode() == 404) {
+    // A gateway's page says nothing about the schema, whatever its status.
+    JsonNode answer;
+    try {
+      answer = Json.MAPPER.readTree(response.body());
+    } catch (JacksonException _) {
+      answer = Json.MAPPER.missingNode();
+    }
+    int status = response.statusCode();
+    if (status == 404 && NOT_FOUND_CODES.contains(answer.path("error_code").asInt(0))) {
       throw new IllegalArgumentException("it has no " + path);
     }
-    if (response.statusCode() != 200) {
-      throw new IOException("GET %s got status %d".formatted(path, response.statusCode()));
+    if (status != 200 || !answer.path("schema").isString()) {
+      throw new IOException("GET %s got status %d without a schema".formatted(path, status));
     }
-    return Json.MAPPER.readTree(response.body());
+    return answer;
   }
 }

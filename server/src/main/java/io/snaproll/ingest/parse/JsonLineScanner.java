@@ -42,8 +42,10 @@ final class JsonLineScanner {
     int valueEnd;
     JsonToken token = JsonToken.VALUE_NULL;
 
-    /** The value of a VALUE_NUMBER_INT. A number of over 18 digits is a VALUE_NUMBER_FLOAT. */
+    /** The value of a VALUE_NUMBER_INT, unless it {@link #hasTooManyDigits}. */
     long integer;
+
+    boolean hasTooManyDigits;
 
     /** The value of a string that has escapes. */
     char @Nullable [] unescaped;
@@ -189,7 +191,8 @@ final class JsonLineScanner {
     if (end == firstDigit || (text[firstDigit] == '0' && end > firstDigit + 1)) {
       return DECLINED;
     }
-    boolean integer = end - firstDigit <= MAX_INTEGER_DIGITS;
+    field.hasTooManyDigits = end - firstDigit > MAX_INTEGER_DIGITS;
+    boolean integer = true;
     if (text[end] == '.' && isDigit(text[end + 1])) {
       integer = false;
       do {

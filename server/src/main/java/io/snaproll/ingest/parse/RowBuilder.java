@@ -47,6 +47,7 @@ final class RowBuilder {
   private final Object2IntOpenHashMap<String> fieldIndexes = new Object2IntOpenHashMap<>();
   private final boolean[] claimed;
   private final int[] defaultedIndexes;
+  private final FormerNames formerNames;
   private final byte[][] fieldNames;
   private final char[] asciiText = new char[MAX_ASCII_VALUE_LENGTH];
   private final byte[][] recentStrings = new byte[RECENT_STRING_COUNT][];
@@ -80,6 +81,7 @@ final class RowBuilder {
         IntStream.range(0, table.columns().size())
             .filter(i -> table.getDetails(i).defaultValue() != null)
             .toArray();
+    formerNames = new FormerNames(table);
     normalized = new boolean[fields.length];
     notations = new NumberNotations[fields.length];
     Arrays.setAll(notations, _ -> new NumberNotations());
@@ -106,6 +108,7 @@ final class RowBuilder {
 
   void beginRow() {
     Arrays.fill(claimed, false);
+    formerNames.clearSkippedNames();
     beginRowOfClaimedFields();
   }
 
@@ -149,9 +152,12 @@ final class RowBuilder {
 
   private int findField(String name) {
     int fieldIndex = fieldIndexes.getOrDefault(name, SKIPPED);
-    if (fieldIndex == SKIPPED && (!options.skipsUnknownFields() || differsOnlyInCase(name))) {
-      throw new IllegalArgumentException(
-          "column " + ValueText.quote(name) + " is unknown in table " + batch.table());
+    if (fieldIndex == SKIPPED) {
+      if (!options.skipsUnknownFields() || differsOnlyInCase(name)) {
+        throw new IllegalArgumentException(
+            "column " + ValueText.quote(name) + " is unknown in table " + batch.table());
+      }
+      formerNames.addSkippedName(name);
     }
     return fieldIndex;
   }
@@ -290,6 +296,7 @@ final class RowBuilder {
       batch.clear();
       return;
     }
+    formerNames.checkSkippedNames(claimed);
     writeDefaults();
     validator.validate(batch, rowIndex);
     long rowBytes = batch.estimateSizeBytes(rowIndex, rowIndex + 1);

@@ -172,6 +172,7 @@ final class ScanningJsonReader {
     if (fieldIndex == RowBuilder.SKIPPED
         || field.token == JsonToken.VALUE_NULL
         || (field.token == JsonToken.VALUE_NUMBER_INT
+            && !field.hasTooManyDigits
             && target.trySetInteger(fieldIndex, field.integer))) {
       return;
     }

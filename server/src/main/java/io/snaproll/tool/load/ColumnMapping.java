@@ -3,6 +3,7 @@ package io.snaproll.tool.load;
 import com.google.common.base.Splitter;
 import io.snaproll.ingest.parse.AmbiguousInputException;
 import io.snaproll.ingest.parse.CsvColumn;
+import io.snaproll.ingest.parse.FormerNames;
 import io.snaproll.ingest.parse.ValueFormat;
 import io.snaproll.schema.ColumnType.Kind;
 import io.snaproll.schema.TableDescription;
@@ -60,22 +61,22 @@ final class ColumnMapping {
         if (matches.isEmpty()) {
           String name = PartitionValues.decodeName(parts.getFirst());
           matches = matchName(name);
-          if (matches.isEmpty()
-              && !columns.skipsUnknown()
-              && !isSkipped(name)
-              && !isSkipped(parts.getFirst())) {
-            unknownPartition = name;
+          if (matches.isEmpty() && !isSkipped(name) && !isSkipped(parts.getFirst())) {
+            if (columns.skipsUnknown()) {
+              checkNotFormerName(name);
+            } else {
+              unknownPartition = name;
+            }
           }
         }
         for (TargetColumn target : matches) {
-          target.isPartition = true;
-          target.defaultText = PartitionValues.decodeText(target.getField(), parts.getLast());
+          target.setConstant(PartitionValues.decodeText(target.getField(), parts.getLast()));
         }
       } else {
         unknownPartition = null;
       }
     }
-    columns.constants().forEach((name, text) -> getTarget("--set", name).defaultText = text);
+    columns.constants().forEach((name, text) -> getTarget("--set", name).setConstant(text));
     columns
         .replacements()
         .forEach((name, texts) -> getTarget("--replace", name).replacements = texts);
@@ -100,7 +101,7 @@ final class ColumnMapping {
     return options.columns().equals(LoadOptions.Columns.UNCHANGED)
         && options.layout().equals(LoadOptions.Layout.CSV)
         && options.valueFormat().equals(ValueFormat.UNSPECIFIED)
-        && targets.stream().allMatch(target -> target.defaultText == null);
+        && targets.stream().noneMatch(TargetColumn::hasConstant);
   }
 
   List<TargetColumn> getTargets() {
@@ -124,12 +125,22 @@ final class ColumnMapping {
         throw new IllegalArgumentException(
             "column " + ValueText.quote(name) + " is unknown in table " + table.name());
       }
+      checkNotFormerName(name.strip());
       hasSkippedUnknownName = true;
     }
     if (targetsByName.size() < MAX_CACHED_NAME_COUNT) {
       targetsByName.put(name, found);
     }
     return found;
+  }
+
+  /** A file from before a RENAME COLUMN would otherwise load without that column. */
+  private void checkNotFormerName(String name) {
+    for (Field field : table.columns()) {
+      if (field.formerNames().stream().anyMatch(name::equalsIgnoreCase)) {
+        throw FormerNames.createError(name, field.name());
+      }
+    }
   }
 
   boolean hasSkippedUnknownName() {
@@ -191,7 +202,7 @@ final class ColumnMapping {
   }
 
   private static boolean hasSource(TargetColumn target, Predicate<TargetColumn> hasColumn) {
-    return hasColumn.test(target) || target.isPartition || target.defaultText != null;
+    return hasColumn.test(target) || target.hasConstant();
   }
 
   /** Returns no column for a skipped or an unknown name. */

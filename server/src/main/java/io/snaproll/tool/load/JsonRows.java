@@ -1,12 +1,13 @@
 package io.snaproll.tool.load;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Utf8;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.common.Json;
 import io.snaproll.ingest.parse.EventParser;
 import io.snaproll.ingest.parse.StrictUtf8Reader;
-import io.snaproll.schema.ColumnType.Kind;
 import io.snaproll.tool.load.TargetColumn.Notation;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,6 +24,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.core.exc.UnexpectedEndOfInputException;
+import tools.jackson.core.io.JsonStringEncoder;
 
 /**
  * The rows of a JSON file: a sequence or an array of objects, or pandas' one object of columns,
@@ -120,13 +122,7 @@ final class JsonRows implements SourceRows {
       if (!token.isScalarValue()) {
         throw target.createValueError(parser.getString(), "it has a nested type");
       }
-      if (target.getField().type() == Kind.VARCHAR
-          && (token.isBoolean() || token == JsonToken.VALUE_NUMBER_FLOAT)) {
-        throw target.createValueError(parser.getString(), "VARCHAR needs a JSON string");
-      }
-      // In CSV, E+ would mark a number that a spreadsheet has rounded.
-      String text = token.isNumeric() ? parser.getString().replace('E', 'e') : parser.getString();
-      row[target.getIndex()] = new Value(token, text);
+      row[target.getIndex()] = new Value(token, parser.getString());
     }
     parser.skipChildren();
   }
@@ -137,12 +133,37 @@ final class JsonRows implements SourceRows {
   }
 
   @Override
-  public void writeField(TargetColumn target, ByteWriter csv) {
+  public boolean isJson() {
+    return true;
+  }
+
+  /** A value that no option changes keeps its JSON type, which the node checks. */
+  @Override
+  public void writeField(TargetColumn target, ByteWriter json) {
     Value value = requireNonNull(values[target.getIndex()]);
-    target.writeValue(
-        value.token == JsonToken.VALUE_NULL ? null : value.text,
-        value.token == JsonToken.VALUE_STRING ? Notation.LOCAL : Notation.STANDARD,
-        csv);
+    boolean isString = value.token == JsonToken.VALUE_STRING;
+    String text =
+        target.mapValue(
+            value.token == JsonToken.VALUE_NULL ? null : value.text,
+            isString ? Notation.LOCAL : Notation.STANDARD);
+    if (text == null) {
+      return;
+    }
+    if (isString || !text.equals(value.text)) {
+      writeText(text, json);
+    } else {
+      json.writeRaw(text.getBytes(US_ASCII), 0, text.length());
+    }
+  }
+
+  @Override
+  public void writeText(String text, ByteWriter json) {
+    // It throws for an unpaired surrogate.
+    var _ = Utf8.encodedLength(text);
+    byte[] escaped = JsonStringEncoder.getInstance().quoteAsUTF8(text);
+    json.writeByte('"');
+    json.writeRaw(escaped, 0, escaped.length);
+    json.writeByte('"');
   }
 
   @Override

@@ -10,6 +10,7 @@ final class OptionHints {
           .put(
               "has this key and version with other values",
               "pass --on-conflict keep to drop such rows, or replace to write them")
+          .put("is a former name of column", "pass --rename, or --skip to drop it")
           .put("partition column", "pass --rename, or --skip to drop it")
           .put(
               "is unknown in table",

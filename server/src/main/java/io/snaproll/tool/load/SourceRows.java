@@ -12,15 +12,27 @@ interface SourceRows extends Closeable {
   /** Returns false after the last row. An error names its location. */
   boolean advanceRow() throws IOException;
 
-  /** Writes the current row's value of a column that the file has, as a CSV field. */
-  void writeField(TargetColumn target, ByteWriter csv);
+  /** Returns whether values are written as JSON instead of as CSV fields. */
+  default boolean isJson() {
+    return false;
+  }
 
-  /** Like {@link #writeField}, with the default value if the current row lacks the column. */
-  default void writeValue(TargetColumn target, ByteWriter csv) {
+  /** Writes the current row's value of a column that it has, and nothing for NULL. */
+  void writeField(TargetColumn target, ByteWriter output);
+
+  default void writeText(String text, ByteWriter output) {
+    CsvFields.writeQuoted(text, output);
+  }
+
+  /** Like {@link #writeField}, with the column's constant, if any, in a row that lacks it. */
+  default void writeValue(TargetColumn target, ByteWriter output) {
     if (hasColumn(target)) {
-      writeField(target, csv);
-    } else {
-      target.writeAbsentValue(csv);
+      writeField(target, output);
+      return;
+    }
+    String constant = target.mapConstant();
+    if (constant != null) {
+      writeText(constant, output);
     }
   }
 

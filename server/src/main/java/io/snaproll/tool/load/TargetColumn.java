@@ -46,11 +46,10 @@ final class TargetColumn {
   private final ValueFormat format;
   private final NumberNotations notations = new NumberNotations();
 
-  /** The value of rows that lack the column. */
-  @Nullable String defaultText;
+  /** Whether --set or a directory gives a value, which may be NULL, to rows without the column. */
+  private boolean hasConstant;
 
-  /** Whether a directory supplies {@link #defaultText}, which may be NULL. */
-  boolean isPartition;
+  private @Nullable String constantText;
 
   Map<String, String> replacements = Map.of();
 
@@ -112,30 +111,38 @@ final class TargetColumn {
     return usesFormat || isScaled() || isCurrency || acceptsTimestamps || !replacements.isEmpty();
   }
 
-  /** Writes a CSV field. The columns of a row are written in {@link #WRITE_ORDER}. */
-  void writeValue(@Nullable String text, Notation notation, ByteWriter csv) {
+  void setConstant(@Nullable String text) {
+    hasConstant = true;
+    constantText = text;
+  }
+
+  boolean hasConstant() {
+    return hasConstant;
+  }
+
+  /** Returns null for NULL, and without a constant. */
+  @Nullable String mapConstant() {
+    return mapValue(constantText, Notation.STANDARD);
+  }
+
+  /** Returns the text to send, or null. The columns of a row are mapped in {@link #WRITE_ORDER}. */
+  @Nullable String mapValue(@Nullable String text, Notation notation) {
     try {
       lastText = text == null || !needsConversion(notation) ? text : convertValue(text, notation);
-      if (lastText != null && (!lastText.isEmpty() || field.type() == Kind.VARCHAR)) {
-        CsvFields.writeQuoted(lastText, csv);
-      }
     } catch (IllegalArgumentException e) {
       throw createValueError(text, e);
     }
     if (hasLocalNumbers(notation) && !needsConversion(notation)) {
       checkNotation(text);
     }
+    return lastText != null && lastText.isEmpty() && field.type() != Kind.VARCHAR ? null : lastText;
   }
 
-  /**
-   * Writes the CSV field of a row that lacks the column. No option converts the table's DEFAULT.
-   */
-  void writeAbsentValue(ByteWriter csv) {
-    if (defaultText != null || isPartition || field.defaultValue() == null) {
-      writeValue(defaultText, Notation.STANDARD, csv);
-    } else {
-      lastText = field.defaultValue();
-      CsvFields.writeQuoted(lastText, csv);
+  /** Writes the CSV field of {@link #mapValue}. */
+  void writeValue(@Nullable String text, Notation notation, ByteWriter csv) {
+    String value = mapValue(text, notation);
+    if (value != null) {
+      CsvFields.writeQuoted(value, csv);
     }
   }
 
@@ -219,18 +226,20 @@ final class TargetColumn {
   }
 
   private int findMinorDigits() {
+    if (lastText == null) {
+      throw new IllegalArgumentException(
+          "the row has no %s to give its minor unit; pass --set if the file lacks that column"
+              .formatted(field.name()));
+    }
     int digitCount;
     try {
-      digitCount =
-          Currency.getInstance(Ascii.toUpperCase(String.valueOf(lastText)))
-              .getDefaultFractionDigits();
+      digitCount = Currency.getInstance(Ascii.toUpperCase(lastText)).getDefaultFractionDigits();
     } catch (IllegalArgumentException _) {
       digitCount = -1;
     }
     if (digitCount < 0) {
       throw new IllegalArgumentException(
-          "%s %s has no minor unit in ISO 4217"
-              .formatted(field.name(), ValueText.quote(String.valueOf(lastText))));
+          "%s %s has no minor unit in ISO 4217".formatted(field.name(), ValueText.quote(lastText)));
     }
     return digitCount;
   }

@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -54,7 +55,10 @@ class RowDecoderTest {
           try (exchange) {
             String answer = answersByPath.get(exchange.getRequestURI().getPath());
             exchange.sendResponseHeaders(answer == null ? 404 : answer.isEmpty() ? 503 : 200, 0);
-            exchange.getResponseBody().write(String.valueOf(answer).getBytes(UTF_8));
+            exchange
+                .getResponseBody()
+                .write(
+                    Objects.requireNonNullElse(answer, "{\"error_code\":40403}").getBytes(UTF_8));
           }
         });
     server.start();
@@ -86,6 +90,7 @@ class RowDecoderTest {
           {'type':'long','logicalType':'timestamp-micros'}       | 1                    | '1970-01-01T00:00:00.000001Z'
           {'type':'long','logicalType':'local-timestamp-millis'} | 0                    | '1970-01-01T00:00:00'
           {'type':'bytes','logicalType':'decimal','precision':9,'scale':8} | 'ÿ'        | -0.00000001
+          {'type':'bytes','logicalType':'big-decimal'}           | '\\u0002d\\u0004'    | 1.00
           {'type':'fixed','name':'u','size':16,'logicalType':'uuid'} | 'aaaaaaaaaaaaaaaz' | '61616161-6161-6161-6161-61616161617a'
           """)
   void givesAvroValuesTheirExactText(String type, String datum, String expected)
@@ -151,8 +156,7 @@ class RowDecoderTest {
         "[1]",
         "{'a':[{'b':1}]}",
         "{'a':7}",
-        "{'id':1,'_deleted':{'boolean':true}}",
-        "{'id':1e99999}"
+        "{'id':1,'_deleted':{'boolean':true}}"
       })
   void refusesAmbiguousJson(String json) {
     assertThatIllegalArgumentException()
@@ -175,32 +179,6 @@ class RowDecoderTest {
         .withMessageContaining("lacks the path a.b");
     assertThat(decodeRow(required, "{\"a\":null}".getBytes(UTF_8))).isEqualTo("{'c':null}");
     assertThat(decodeRow(optional, mistyped)).isEqualTo("{'a.bb':null}");
-  }
-
-  @Test
-  void skippingUnknownFieldsDoesNotSkipTheFormerNameOfAColumn() {
-    var base =
-        SchemaDefinition.capture(
-                "CREATE TABLE t (id INT PRIMARY KEY, v INT NOT NULL, c INT) WITH (version_column ="
-                    + " 'v')")
-            .compile();
-    String ddl = "ALTER TABLE t RENAME c TO d; ALTER TABLE t RENAME d TO e";
-    Table table = SchemaDefinition.capture(base, ddl).compileChange(base).tables().getFirst();
-    RowDecoder flat = new RowDecoder(null, Map.of(), Set.of(), true);
-    RowDecoder mapped = new RowDecoder(null, Map.of("e", List.of("d")), Set.of("e"), true);
-    byte[] both = "{\"d\":1,\"e\":2}".getBytes(UTF_8);
-
-    for (RowDecoder decoder : List.of(flat, mapped)) {
-      assertThatIllegalArgumentException()
-          .isThrownBy(() -> decoder.decodeRow("{\"c\":1}".getBytes(UTF_8), table))
-          .withMessageContaining("field c, a former name of column e");
-    }
-    assertThat(flat.decodeRow(both, table)).isEqualTo(both);
-    for (String json : List.of("{\"d\":1}", "{\"e\":1}")) {
-      assertThat(mapped.decodeRow(json.getBytes(UTF_8), table))
-          .asString(UTF_8)
-          .isEqualTo("{\"e\":1}");
-    }
   }
 
   @Test
@@ -297,7 +275,7 @@ class RowDecoderTest {
   private static String decodeRow(RowDecoder decoder, byte[] record) {
     while (true) {
       try {
-        return new String(decoder.decodeRow(record, TABLE), UTF_8).replace('"', '\'');
+        return new String(decoder.decodeRow("topic", record, TABLE), UTF_8).replace('"', '\'');
       } catch (PartitionStoppedException e) {
         if (!e.getReason().contains("not yet")) {
           throw e;

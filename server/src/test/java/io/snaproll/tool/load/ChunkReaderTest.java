@@ -98,7 +98,7 @@ final class ChunkReaderTest {
         "9223372036854775807,4294967295,-0.05,19.99,true,2027-01-05,2027-01-05"
             + "T09:15:00.000001Z,2027-07-05T08:15:00Z,2027-01-05"
             + "T09:15:00.000000001Z,,\"\",,\"é\"\"\n"
-            + "\",\"ab\",00000000-0000-0000-0000-000000000001,,\n";
+            + "\",\"ab\",00000000-0000-0000-0000-000000000001,false\n";
     assertThat(new String(chunk.body(), UTF_8)).endsWith("\"_deleted\"\n" + row + row);
     assertThat(chunk.locator().apply(4)).isEqualTo(file + ": row 2");
   }
