@@ -34,8 +34,14 @@ final class DeclaredView {
   /**
    * @param lineageId the id of the first view that this one succeeds, through any replacements
    * @param definitionId the id of the first view that had this definition and these parents
+   * @param queryId like {@code definitionId}, but it also stays when a column of a table is widened
+   *     or becomes nullable, which changes no answer
    */
-  record Ids(int viewId, int lineageId, int definitionId) {}
+  record Ids(int viewId, int lineageId, int definitionId, int queryId) {
+    static Ids ofNewLineage(int viewId) {
+      return new Ids(viewId, viewId, viewId, viewId);
+    }
+  }
 
   private final Ids ids;
   private final String name;
@@ -86,6 +92,15 @@ final class DeclaredView {
     return newName.equals(name) ? this : new DeclaredView(this, newName, schemaVersion);
   }
 
+  /** For new DDL, whose plans change until no later view can share their arrangements. */
+  DeclaredView withPlan(ViewPlan newPlan) {
+    return new DeclaredView(ids, name, source, newPlan);
+  }
+
+  Ids ids() {
+    return ids;
+  }
+
   int id() {
     return ids.viewId;
   }
@@ -96,6 +111,10 @@ final class DeclaredView {
 
   int definitionId() {
     return ids.definitionId;
+  }
+
+  int queryId() {
+    return ids.queryId;
   }
 
   String name() {

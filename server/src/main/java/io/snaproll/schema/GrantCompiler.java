@@ -2,7 +2,6 @@ package io.snaproll.schema;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
-import io.snaproll.schema.syntax.Expression.Slot;
 import io.snaproll.schema.syntax.Token;
 import io.snaproll.schema.syntax.TokenReader;
 import java.util.ArrayList;
@@ -10,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -20,15 +18,17 @@ import org.jspecify.annotations.Nullable;
  * uses it.
  */
 final class GrantCompiler {
-  private static final String USUAL_FILTER_COLUMN = "seller_id";
-
   /** {@code filterColumn} is the dimension of WITH ROWS BY. */
   record ViewGrant(Grant grant, @Nullable String filterColumn) {}
+
+  /** A GRANT or a REVOKE, as it narrows the earlier definitions of a lineage and of a name. */
+  record GrantLimit(int lineageId, String viewName, Grant grant) {}
 
   /** By view id, so a view that takes a dropped view's name has no grant. */
   private final Map<Integer, ViewGrant> grants;
 
-  private final List<Table> tables;
+  private final List<GrantLimit> limits = new ArrayList<>();
+  private final GrantedIsolation isolation;
   private final List<DeclaredView> views;
   private final Function<String, List<DeclaredView>> viewFinder;
   private final int firstViewId;
@@ -48,7 +48,7 @@ final class GrantCompiler {
       int firstViewId,
       boolean validatesGrants) {
     grants = new HashMap<>(baseGrants);
-    this.tables = tables;
+    isolation = new GrantedIsolation(tables, views, grants);
     this.views = views;
     this.viewFinder = viewFinder;
     this.firstViewId = firstViewId;
@@ -57,6 +57,24 @@ final class GrantCompiler {
 
   Map<Integer, ViewGrant> copyGrants() {
     return Map.copyOf(grants);
+  }
+
+  List<GrantLimit> copyLimits() {
+    return List.copyOf(limits);
+  }
+
+  /** Refuses table DDL that ends the isolation of a granted view. */
+  void validateTableChanges(List<Table> baseTables) {
+    GrantedIsolation baseIsolation = new GrantedIsolation(baseTables, views, grants);
+    for (DeclaredView view : Iterables.filter(views, isolation::hasOwnRowsGrant)) {
+      String column = isolation.findExposedColumn(view);
+      if (column != null
+          && (view.id() >= firstViewId || baseIsolation.findExposedColumn(view) == null)) {
+        throw new SchemaException(
+            "view %s is granted to sellers by its dimension %s, and the change ties the rows of a table that it reads to sellers, so that one could read another's values; REVOKE the grant first"
+                .formatted(view, column));
+      }
+    }
   }
 
   void grantOwnRows(DeclaredView view) {
@@ -72,7 +90,7 @@ final class GrantCompiler {
     if (validatesGrants
         && grant.grant == Grant.OWN_ROWS
         && previous.definitionId() != replacement.definitionId()) {
-      String column = chooseFilterColumn(previous.compileView(), grant);
+      String column = isolation.chooseFilterColumn(previous);
       View view = replacement.compileView();
       if (view.findDimensionIndex(column) < 0 || !view.isIsolatedBy(column)) {
         throw new SchemaException(
@@ -88,27 +106,16 @@ final class GrantCompiler {
     grants.put(replacement.id(), grant);
   }
 
-  /** Returns the dimension by which the sellers' tokens most likely filter a granted view. */
-  private String chooseFilterColumn(View view, ViewGrant grant) {
-    String shardColumn = view.storedDimensions().get(view.shardDimensionIndex()).name();
-    List<String> candidates = new ArrayList<>(List.of(USUAL_FILTER_COLUMN, shardColumn));
-    candidates.addAll(listKnownFilterColumns());
-    return (grant.filterColumn == null ? candidates : List.of(grant.filterColumn))
-        .stream()
-            .flatMap(
-                name -> view.dimensions().stream().map(Column::name).filter(name::equalsIgnoreCase))
-            .filter(view::isIsolatedBy)
-            .findFirst()
-            .orElse(shardColumn);
-  }
-
   /** Returns false, and reads nothing, if the statement is neither GRANT nor REVOKE. */
   boolean tryCompileStatement(DdlReader reader) {
     TokenReader tokens = reader.tokens;
     if (tokens.accept("revoke")) {
       List<String> names = parseViewNames(reader, "REVOKE", "from");
       requireEnd(tokens, "REVOKE", "from");
-      names.forEach(name -> viewFinder.apply(name).forEach(this::removeView));
+      for (String name : names) {
+        addLimit(viewFinder.apply(name).getFirst(), Grant.NONE);
+        viewFinder.apply(name).forEach(this::removeView);
+      }
       return true;
     }
     if (!tokens.accept("grant")) {
@@ -124,8 +131,13 @@ final class GrantCompiler {
     return true;
   }
 
+  private void addLimit(DeclaredView view, Grant grant) {
+    limits.add(new GrantLimit(view.lineageId(), view.name(), grant));
+  }
+
   /** A GRANT that follows a replacement in one script opens no more of the old definition. */
   private void grantViews(List<DeclaredView> namedViews, ViewGrant grant) {
+    addLimit(namedViews.getFirst(), grant.grant);
     boolean isForNewestOnly = namedViews.getLast().id() >= firstViewId;
     for (DeclaredView view : namedViews) {
       if (!isForNewestOnly || view.id() >= firstViewId) {
@@ -173,7 +185,9 @@ final class GrantCompiler {
   private void checkFilterColumn(DeclaredView declared, @Nullable String statedColumn) {
     View view = declared.compileView();
     Set<String> columns =
-        statedColumn == null ? listKnownFilterColumns() : Set.of(Ascii.toLowerCase(statedColumn));
+        statedColumn == null
+            ? isolation.listKnownFilterColumns()
+            : Set.of(Ascii.toLowerCase(statedColumn));
     List<String> dimensions =
         view.dimensions().stream()
             .map(Column::name)
@@ -187,7 +201,8 @@ final class GrantCompiler {
               .formatted(view, columns.isEmpty() ? "to filter by" : String.join(" or ", columns)));
     }
     if (dimensions.stream()
-        .noneMatch(name -> view.isIsolatedBy(name) && isStillIsolatedBy(declared, name))) {
+        .noneMatch(
+            name -> view.isIsolatedBy(name) && isolation.isStillIsolatedBy(declared, name))) {
       throw new SchemaException(
           ("view %s cannot be granted to sellers, because a row of one of its tables can reach the"
                + " groups of several. Join each table on the sellers' dimension or on a primary"
@@ -195,34 +210,6 @@ final class GrantCompiler {
                + " dimension's name with it, as in AND r.seller_id = o.seller_id")
               .formatted(view));
     }
-  }
-
-  /** Since the view was planned, a reference table may have got a column of the sellers. */
-  private boolean isStillIsolatedBy(DeclaredView view, String dimensionName) {
-    if (view.findPlan() == null) {
-      return true;
-    }
-    Relation relation = view.bindDeclaration().relation();
-    int index = Iterables.indexOf(relation.fields(), field -> field.name().equals(dimensionName));
-    return SellerIsolation.isIsolating(relation, dimensionName, new Slot(index), tables);
-  }
-
-  /** Returns the usual name if a table has it, and the shard columns of the granted views. */
-  private Set<String> listKnownFilterColumns() {
-    Set<String> columns = new TreeSet<>();
-    if (tables.stream()
-        .anyMatch(table -> Column.findIndexInAnyCase(table.columns(), USUAL_FILTER_COLUMN) >= 0)) {
-      columns.add(USUAL_FILTER_COLUMN);
-    }
-    for (DeclaredView declared : views) {
-      ViewGrant grant = grants.get(declared.id());
-      if (grant != null && grant.grant == Grant.OWN_ROWS) {
-        View view = declared.compileView();
-        columns.add(
-            Ascii.toLowerCase(view.storedDimensions().get(view.shardDimensionIndex()).name()));
-      }
-    }
-    return columns;
   }
 
   /** Forgets the grant of a view that is dropped. */

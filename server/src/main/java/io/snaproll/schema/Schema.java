@@ -1,19 +1,19 @@
 package io.snaproll.schema;
 
-import com.google.common.collect.Comparators;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.lang.ref.SoftReference;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +46,7 @@ public final class Schema {
   private final List<Table> declaredTables;
 
   private final ViewSet viewSet;
+  private final Supplier<Map<Integer, ViewDefect>> defectsByViewId;
   private final boolean hasFormerViewNames;
   private final List<SourceDeclaration> sources;
 
@@ -69,6 +70,7 @@ public final class Schema {
     zoneDatabase = zones.findDatabase();
     declaredTables = List.copyOf(tables);
     this.viewSet = viewSet;
+    defectsByViewId = Suppliers.memoize(() -> ViewDefects.findDefects(viewSet, declaredTables));
     hasFormerViewNames =
         viewSet.views().size() < viewSet.nextViewId()
             || viewSet.views().stream().anyMatch(DeclaredView::isRenamed);
@@ -80,6 +82,7 @@ public final class Schema {
     dataflow = other.dataflow;
     declaredTables = other.declaredTables;
     this.viewSet = viewSet;
+    defectsByViewId = other.defectsByViewId;
     hasFormerViewNames = other.hasFormerViewNames;
     zones = other.zones;
     zoneDatabase = other.zoneDatabase;
@@ -221,35 +224,33 @@ public final class Schema {
     return hasFormerViewNames;
   }
 
-  /**
-   * Returns this version with the grant that each view has in the last of {@code versions} that has
-   * the view. A dropped view keeps it only as far as its replacement, or else a view of its name,
-   * has it.
-   */
+  /** Returns this version with its {@link PastGrants} at the last of all {@code versions}. */
   public Schema withLastGrants(List<Schema> versions) {
-    Map<Integer, Grant> lastGrantsById = new HashMap<>();
-    for (Schema schema : versions.subList(version, versions.size())) {
-      schema
-          .viewSet
-          .views()
-          .forEach(view -> lastGrantsById.put(view.id(), schema.viewSet.getGrant(view.id())));
-    }
-    ViewSet last = versions.getLast().viewSet;
-    Map<Integer, Grant> limitsByLineage = new HashMap<>();
-    Map<String, Grant> limitsByName = new HashMap<>();
-    for (DeclaredView view : last.listNamedViews()) {
-      limitsByLineage.put(view.lineageId(), last.getGrant(view.id()));
-      limitsByName.put(view.name(), last.getGrant(view.id()));
-    }
-    Map<Integer, GrantCompiler.ViewGrant> grantsById = new HashMap<>();
-    for (DeclaredView view : viewSet.views()) {
-      Grant limit =
-          limitsByLineage.getOrDefault(
-              view.lineageId(), limitsByName.getOrDefault(view.name(), Grant.NONE));
-      Grant grant = Comparators.min(lastGrantsById.getOrDefault(view.id(), Grant.NONE), limit);
-      grantsById.put(view.id(), new GrantCompiler.ViewGrant(grant, null));
-    }
-    return new Schema(this, viewSet.withGrants(grantsById));
+    List<ViewSet> viewSets =
+        Lists.transform(versions.subList(version, versions.size()), Schema::viewSet);
+    return new Schema(this, viewSet.withGrants(PastGrants.computeGrants(viewSets)));
+  }
+
+  /** Returns the defects of the named views, by view id. It needs no data. */
+  public List<ViewDefect> listDefects() {
+    return viewSet.listNamedViews().stream()
+        .flatMap(view -> Stream.ofNullable(findDefect(view.id(), viewSet.getGrant(view.id()))))
+        .toList();
+  }
+
+  /** Returns the defect for which no caller may read the view at this version's snapshots. */
+  public @Nullable ViewDefect findDefect(View view) {
+    return findDefect(view.id(), Grant.NONE);
+  }
+
+  /** Like {@link #findDefect(View)}, for a caller that relies on {@code grant}. */
+  public @Nullable ViewDefect findDefect(int viewId, Grant grant) {
+    Map<Integer, ViewDefect> defects = defectsByViewId.get();
+    ViewDefect defect = defects.isEmpty() ? null : defects.get(viewId);
+    return defect == null
+            || (defect.kind() == ViewDefect.Kind.LOST_ISOLATION && grant != Grant.OWN_ROWS)
+        ? null
+        : defect;
   }
 
   /** Returns the {@link #namedViews} and the day digests of current rows, which no listing has. */
@@ -341,6 +342,8 @@ public final class Schema {
 
   private CompiledViews compileViews() {
     List<View> all = viewSet.listMaintainedViews().stream().map(DeclaredView::compileView).toList();
+    // No query of these views then waits for the compiler.
+    var _ = defectsByViewId.get();
     ImmutableListMultimap.Builder<Integer, View> byTableId = ImmutableListMultimap.builder();
     all.forEach(view -> view.tables().forEach(table -> byTableId.put(table.id(), view)));
     List<View> named =

@@ -48,7 +48,7 @@ final class SchemaCompiler {
             base == null ? List.of() : base.sources(),
             name -> TableStatements.getTable(tables, name));
     viewStatements = new ViewStatements(script, base, tables, plans, arrangements);
-    tableStatements = new TableStatements(script, tables, viewStatements, sources, arrangements);
+    tableStatements = new TableStatements(script, tables, viewStatements, sources);
   }
 
   static SchemaDefinition validateDdl(@Nullable Schema base, String ddl, int ddlVersion) {
@@ -57,7 +57,14 @@ final class SchemaCompiler {
     Schema schema = CompilerThread.runCompiler(() -> compiler.compileScript(ddl));
     DdlLimits.checkTableSizes(
         base == null ? List.of() : base.declaredTables(), schema.declaredTables());
-    return zones.createDefinition(ddl, ddlVersion, compiler.plans);
+    SchemaDefinition definition = zones.createDefinition(ddl, ddlVersion, compiler.plans);
+    // The plans are stored by view id, and every node derives the ids in a replay.
+    if (!compile(base, definition).viewSet().hasSameIds(schema.viewSet())) {
+      throw new SchemaException(
+          "a replay of the change would give its views other ids than its validation; apply its"
+              + " statements as separate changes");
+    }
+    return definition;
   }
 
   static Schema compile(@Nullable Schema base, SchemaDefinition definition) {

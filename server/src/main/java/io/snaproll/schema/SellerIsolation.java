@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,11 +62,13 @@ final class SellerIsolation {
   /** Whether a row can reach the result through the rows of another value. */
   private final boolean checksClaims;
 
+  private final List<Table> tables;
   private final Supplier<Set<Integer>> sellerTableIds;
   private final Map<Integer, Key> keysByTableId = new HashMap<>();
 
   private SellerIsolation(String dimensionName, boolean checksClaims, List<Table> tables) {
     sellerTableIds = Suppliers.memoize(() -> SellerTables.findTableIds(tables, dimensionName));
+    this.tables = tables;
     this.dimensionName = dimensionName;
     this.checksClaims = checksClaims;
   }
@@ -257,10 +260,15 @@ final class SellerIsolation {
   }
 
   private boolean tryAddUse(Table table, Key key) {
-    int claimIndex = Column.findIndexInAnyCase(table.columns(), dimensionName);
+    // The table may have got the column since the view was declared.
     if (checksClaims
-        && claimIndex >= 0
-        && !(key.parentIds().isEmpty() && key.values().getFirst().contains(new Slot(claimIndex)))) {
+        && Stream.concat(Stream.of(table), tables.stream().filter(t -> t.id() == table.id()))
+            .map(version -> Column.findIndexInAnyCase(version.columns(), dimensionName))
+            .filter(index -> index >= 0)
+            .anyMatch(
+                index ->
+                    !key.parentIds().isEmpty()
+                        || !key.values().getFirst().contains(new Slot(index)))) {
       return false;
     }
     Key other = keysByTableId.getOrDefault(table.id(), key);

@@ -2,12 +2,14 @@ package io.snaproll.schema;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The tables whose rows belong to sellers, and so are never reference data: those with a column of
@@ -20,7 +22,7 @@ final class SellerTables {
 
   static Set<Integer> findTableIds(List<Table> tables, String dimensionName) {
     ListMultimap<String, Table> tablesByColumn = ArrayListMultimap.create();
-    for (Table table : tables) {
+    for (Table table : Iterables.filter(tables, table -> !table.isDropped())) {
       table
           .columns()
           .forEach(column -> tablesByColumn.put(Ascii.toLowerCase(column.name()), table));
@@ -43,6 +45,11 @@ final class SellerTables {
       }
     }
     return ids;
+  }
+
+  /** Returns the column names by which a table can refer to one of {@code tables}. */
+  static Stream<String> streamKeyNames(List<Table> tables) {
+    return tables.stream().flatMap(table -> listKeyNames(table).stream()).flatMap(List::stream);
   }
 
   private static List<List<String>> listKeyNames(Table table) {

@@ -15,23 +15,17 @@ final class TableStatements {
   private final List<Table> tables;
   private final ViewStatements views;
   private final SourceCompiler sources;
-  private final ArrangementPool arrangements;
   private final CurrentRowsStatements currentRows;
 
   private record CreatedTable(Table table, Map<String, String> options) {}
 
   /** {@code tables} is indexed by id, and the statements change it. */
   TableStatements(
-      ScriptContext script,
-      List<Table> tables,
-      ViewStatements views,
-      SourceCompiler sources,
-      ArrangementPool arrangements) {
+      ScriptContext script, List<Table> tables, ViewStatements views, SourceCompiler sources) {
     this.script = script;
     this.tables = tables;
     this.views = views;
     this.sources = sources;
-    this.arrangements = arrangements;
     currentRows = new CurrentRowsStatements(script, tables, views);
   }
 
@@ -170,10 +164,10 @@ final class TableStatements {
               + " declare them in CREATE TABLE");
     }
     // The views before and after an action read different versions of the table.
-    arrangements.stopSharing();
+    views.completePlans();
     new TableAlteration(script, tables, views, sources.findWriter(table), reader, table)
         .compileAction();
-    arrangements.stopSharing();
+    views.completePlans();
   }
 
   private void dropTables(DdlReader reader) {

@@ -16,15 +16,20 @@ import java.util.stream.Stream;
  *     a snapshot at which they had their names is retained.
  * @param firstRowViewIdsByTableId the views of a table's current rows below this id are
  *     <em>discarded</em>: an erasure has removed them from all snapshots
+ * @param grantLimits those of the script that led to this version
+ * @param suspectPlanIds the views that release 4 may have planned under another id
  */
 record ViewSet(
     List<DeclaredView> views,
     Set<Integer> replacementIds,
     List<DeclaredView> retiredViews,
     Map<Integer, GrantCompiler.ViewGrant> grantsById,
+    List<GrantCompiler.GrantLimit> grantLimits,
     Map<Integer, Integer> firstRowViewIdsByTableId,
+    Set<Integer> suspectPlanIds,
     int nextViewId) {
-  static final ViewSet EMPTY = new ViewSet(List.of(), Set.of(), List.of(), Map.of(), Map.of(), 0);
+  static final ViewSet EMPTY =
+      new ViewSet(List.of(), Set.of(), List.of(), Map.of(), List.of(), Map.of(), Set.of(), 0);
 
   /** Returns {@code views} and {@code retiredViews}, by ascending id. */
   List<DeclaredView> listMaintainedViews() {
@@ -44,7 +49,14 @@ record ViewSet(
 
   ViewSet withGrants(Map<Integer, GrantCompiler.ViewGrant> grants) {
     return new ViewSet(
-        views, replacementIds, retiredViews, grants, firstRowViewIdsByTableId, nextViewId);
+        views,
+        replacementIds,
+        retiredViews,
+        grants,
+        grantLimits,
+        firstRowViewIdsByTableId,
+        suspectPlanIds,
+        nextViewId);
   }
 
   ViewSet removeViews(Predicate<DeclaredView> isRemoved) {
@@ -53,8 +65,24 @@ record ViewSet(
         replacementIds,
         retiredViews.stream().filter(isRemoved.negate()).toList(),
         grantsById,
+        grantLimits,
         firstRowViewIdsByTableId,
+        suspectPlanIds,
         nextViewId);
+  }
+
+  /** Returns whether each id means the same view in both sets. */
+  boolean hasSameIds(ViewSet other) {
+    return nextViewId == other.nextViewId
+        && replacementIds.equals(other.replacementIds)
+        && grantsById.equals(other.grantsById)
+        && describeViews().equals(other.describeViews());
+  }
+
+  private List<?> describeViews() {
+    return views.stream()
+        .map(view -> List.of(view.ids(), view.name(), view.source().sql()))
+        .toList();
   }
 
   Grant getGrant(int viewId) {

@@ -2,7 +2,9 @@ package io.snaproll.schema;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.snaproll.schema.syntax.StatementText;
 import io.snaproll.schema.syntax.TokenReader;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +41,9 @@ final class ViewStatements {
   /** By view id. New DDL has the final ones only after its last statement. */
   private final Map<Integer, ViewPlan> plans;
 
-  private final Map<Integer, ViewPlan.Output> plannedOutputs = new HashMap<>();
+  /** Those of the plans that a later view may still widen. */
+  private final Map<Integer, ViewPlan.Output> plannedOutputs = new TreeMap<>();
+
   private final ArrangementPool arrangements;
 
   /** The lineages to which this script has given another definition. */
@@ -48,6 +53,11 @@ final class ViewStatements {
   private final List<View> validatedViews = new ArrayList<>();
 
   private final Map<Integer, Integer> firstRowViewIdsByTableId = new HashMap<>();
+  private final Set<Integer> suspectPlanIds = new HashSet<>();
+
+  /** Whether release 4, which validated with unfinished plans, may have allocated other ids. */
+  private boolean hasSuspectIds;
+
   private final int firstViewId;
   private int nextViewId;
 
@@ -68,6 +78,7 @@ final class ViewStatements {
       views.addAll(base.viewSet().views());
       replacementIds.addAll(base.viewSet().replacementIds());
       firstRowViewIdsByTableId.putAll(base.viewSet().firstRowViewIdsByTableId());
+      suspectPlanIds.addAll(base.viewSet().suspectPlanIds());
       nextViewId = base.nextViewId();
     }
     firstViewId = nextViewId;
@@ -146,8 +157,12 @@ final class ViewStatements {
           .flatMap(view -> findViews(view.lineageId()).getFirst().listParents().stream())
           .flatMap(parent -> Stream.ofNullable(findNewest(parent.lineageId())))
           .forEach(this::requireStableParent);
+      new ViewLineages(views, replacementIds).validateChange(firstViewId);
+      if (!tables.equals(baseTables)) {
+        grants.validateTableChanges(baseTables);
+      }
     }
-    plannedOutputs.forEach((viewId, output) -> plans.put(viewId, arrangements.createPlan(output)));
+    completePlans();
     // No statement has checked that a retired view can read a changed table.
     boolean keepsRetiredViews =
         baseTables.stream()
@@ -157,8 +172,25 @@ final class ViewStatements {
         Set.copyOf(replacementIds),
         keepsRetiredViews ? List.copyOf(retiredViews) : List.of(),
         grants.copyGrants(),
+        grants.copyLimits(),
         Map.copyOf(firstRowViewIdsByTableId),
+        Set.copyOf(suspectPlanIds),
         nextViewId);
+  }
+
+  /**
+   * Ends the sharing of the arrangements so far, and gives the views their final plans. Those
+   * decide which views a change of a column replaces, and they are the only ones that a replay has.
+   */
+  void completePlans() {
+    arrangements.stopSharing();
+    plannedOutputs.forEach((viewId, output) -> plans.put(viewId, arrangements.createPlan(output)));
+    views.replaceAll(
+        view ->
+            plannedOutputs.containsKey(view.id())
+                ? view.withPlan(requireNonNull(plans.get(view.id())))
+                : view);
+    plannedOutputs.clear();
   }
 
   private void createView(ViewSource.Prefix prefix, StatementText statement) {
@@ -179,13 +211,13 @@ final class ViewStatements {
     }
     int viewId = nextViewId++;
     if (previous == null) {
-      DeclaredView view = declareView(new DeclaredView.Ids(viewId, viewId, viewId), name, source);
+      DeclaredView view = declareView(DeclaredView.Ids.ofNewLineage(viewId), name, source);
       views.add(view);
       if (script.ddlVersion() == SchemaDefinition.IMPLICIT_GRANT_DDL_VERSION) {
         grants.grantOwnRows(view);
       }
     } else {
-      var ids = new DeclaredView.Ids(viewId, previous.lineageId(), viewId);
+      var ids = new DeclaredView.Ids(viewId, previous.lineageId(), viewId, viewId);
       addReplacement(previous, declareView(ids, previous.name(), source));
       redefinedLineageIds.add(previous.lineageId());
     }
@@ -272,20 +304,25 @@ final class ViewStatements {
 
   private void replaceDependant(DeclaredView view) {
     List<DeclaredView> parents = new ArrayList<>();
+    boolean keepsQuery = true;
     try {
       for (DeclaredView parent : view.listParents()) {
         DeclaredView newest = findNewest(parent.lineageId());
         if (newest != null) {
           requireStableParent(newest);
+          keepsQuery &= newest.queryId() == parent.queryId();
         }
         parents.add(newest == null ? parent : newest.withName(parent.name(), script.version()));
       }
       ViewSource source = view.source().withInputs(view.source().inputs().update(tables, parents));
       if (script.isNew() && !parents.isEmpty()) {
         source.findNameBindings().requireSameTargets(view.source().findNameBindings());
+        requireSameColumns(view, source);
       }
       int viewId = nextViewId++;
-      var ids = new DeclaredView.Ids(viewId, view.lineageId(), viewId);
+      var ids =
+          new DeclaredView.Ids(
+              viewId, view.lineageId(), viewId, keepsQuery ? view.queryId() : viewId);
       addReplacement(view, declareView(ids, view.name(), source));
     } catch (SchemaException e) {
       throw new SchemaException(
@@ -295,10 +332,24 @@ final class ViewStatements {
     redefinedLineageIds.add(view.lineageId());
   }
 
+  /** As in PostgreSQL, a {@code *} means the columns that it had when the view was created. */
+  private static void requireSameColumns(DeclaredView view, ViewSource source) {
+    List<String> oldNames = listColumnNames(view.bindDeclaration());
+    List<String> newNames = listColumnNames(source.bindDeclaration(view.name()));
+    if (!newNames.equals(oldNames)) {
+      throw new SchemaException(
+          "it would have the columns %s instead of %s".formatted(newNames, oldNames));
+    }
+  }
+
+  private static List<String> listColumnNames(ViewDeclaration declaration) {
+    return declaration.relation().fields().stream().map(ViewPlan.Field::name).toList();
+  }
+
   /**
-   * The definition stays, so no dependant changes. The exception is a view that a failed
+   * The definition stays, so no dependant changes. The exceptions are a view that a failed
    * replacement has left with a column's former type or NOT NULL, which its dependants' plans have
-   * too.
+   * too, and from feature level 5 a view with a former definition of a parent.
    */
   private void refreshView(DeclaredView view) {
     if (view.id() >= firstViewId) {
@@ -312,14 +363,24 @@ final class ViewStatements {
       return;
     }
     requireStableDefinition(view);
-    if (needsFormerColumn(view)) {
+    if (needsFormerColumn(view) || (script.hasRelease5Rules() && hasReplacedParent(view))) {
       replaceDependant(view);
       return;
     }
     ViewSource source =
         view.source().withInputs(view.source().inputs().update(tables, view.listParents()));
-    var ids = new DeclaredView.Ids(nextViewId++, view.lineageId(), view.definitionId());
+    var ids =
+        new DeclaredView.Ids(nextViewId++, view.lineageId(), view.definitionId(), view.queryId());
     addReplacement(view, declareView(ids, view.name(), source));
+  }
+
+  private boolean hasReplacedParent(DeclaredView view) {
+    return view.listParents().stream()
+        .anyMatch(
+            parent ->
+                findViews(parent.lineageId()).stream()
+                    .limit(1)
+                    .anyMatch(named -> named.queryId() != parent.queryId()));
   }
 
   /** A refresh would take the replacement out of the change with whose dependants it switches. */
@@ -344,6 +405,9 @@ final class ViewStatements {
 
   private DeclaredView declareView(DeclaredView.Ids ids, String name, ViewSource source) {
     if (!script.isNew()) {
+      if (hasSuspectIds) {
+        suspectPlanIds.add(ids.viewId());
+      }
       return new DeclaredView(ids, name, source, plans.get(ids.viewId()));
     }
     if (source.needsPlan()) {
@@ -354,6 +418,7 @@ final class ViewStatements {
               source.inputs().applyNames(tables),
               arrangements,
               terms);
+      output = keepIsolation(output, ids);
       ViewPlan plan = arrangements.createPlan(output);
       PlanValidator.validatePlan(plan, terms);
       plannedOutputs.put(ids.viewId(), output);
@@ -362,6 +427,31 @@ final class ViewStatements {
     DeclaredView view = new DeclaredView(ids, name, source, plans.get(ids.viewId()));
     validatedViews.add(view.compileView());
     return view;
+  }
+
+  /** A table that the view does not read has no effect on who may read the same query. */
+  private ViewPlan.Output keepIsolation(ViewPlan.Output output, DeclaredView.Ids ids) {
+    DeclaredView previous = findNewest(ids.lineageId());
+    ViewPlan plan = previous == null ? null : previous.findPlan();
+    if (previous == null
+        || plan == null
+        || previous.queryId() != ids.queryId()
+        || (suspectPlanIds.contains(previous.id()) && !PlanSignature.hasOwnPlan(previous))) {
+      return output;
+    }
+    return new ViewPlan.Output(
+        output.dimensions(),
+        output.declaredDimensionCount(),
+        output.measures(),
+        output.flows(),
+        output.shardDimensionIndex(),
+        output.unitDimensionIndex(),
+        output.rangeDimensionIndex(),
+        output.hasDuplicates(),
+        Stream.concat(
+                output.isolatingDimensions().stream(), plan.output().isolatingDimensions().stream())
+            .distinct()
+            .toList());
   }
 
   private void renameView(DdlReader reader) {
@@ -385,7 +475,9 @@ final class ViewStatements {
             .flatMap(name -> (skipsMissing ? findViews(name) : getViews(name)).stream())
             .toList();
     dropped.forEach(ViewStatements::requireDeclared);
+    List<DeclaredView> before = List.copyOf(views);
     dropViews(dropped, reader.readCascade());
+    requireNewestDependants(before, dropped);
   }
 
   private static void requireDeclared(DeclaredView view) {
@@ -455,8 +547,17 @@ final class ViewStatements {
 
   private DeclaredView declareRowView(CurrentRows rows, @Nullable DeclaredView previous) {
     int viewId = nextViewId++;
+    boolean keepsQuery =
+        previous != null
+            && requireNonNull(previous.findCurrentRows())
+                .table()
+                .listVisibleColumnIndexes()
+                .equals(rows.table().listVisibleColumnIndexes());
     var ids =
-        new DeclaredView.Ids(viewId, previous == null ? viewId : previous.lineageId(), viewId);
+        previous == null
+            ? DeclaredView.Ids.ofNewLineage(viewId)
+            : new DeclaredView.Ids(
+                viewId, previous.lineageId(), viewId, keepsQuery ? previous.queryId() : viewId);
     ViewInputs inputs = ViewInputs.find(rows.table().name(), tables, List.of());
     var source =
         new ViewSource(
@@ -487,7 +588,7 @@ final class ViewStatements {
       return;
     }
     for (DeclaredView view : dropped) {
-      dropDependants(
+      cascadeDrop(
           "view " + view, views.stream().filter(other -> other.readsView(view)).toList(), cascades);
     }
   }
@@ -499,7 +600,16 @@ final class ViewStatements {
 
   /** Returns those of {@link #listReaders} that a change of a column concerns. */
   List<DeclaredView> listUsers(Table table, int columnIndex) {
-    return streamDeclaredViews().filter(view -> view.usesColumn(table.id(), columnIndex)).toList();
+    List<DeclaredView> users =
+        streamDeclaredViews().filter(view -> view.usesColumn(table.id(), columnIndex)).toList();
+    hasSuspectIds |=
+        !script.isNew()
+            && !script.hasRelease5Rules()
+            && users.stream()
+                .anyMatch(
+                    view ->
+                        view.id() >= firstViewId && !view.refersToColumn(table.id(), columnIndex));
+    return users;
   }
 
   /** Returns the views and replacements of a table's current rows that have a column. */
@@ -523,6 +633,34 @@ final class ViewStatements {
 
   /** Refuses to drop {@code subject} while it has {@code dependants}, unless it cascades. */
   void dropDependants(String subject, List<DeclaredView> dependants, boolean cascades) {
+    List<DeclaredView> before = List.copyOf(views);
+    cascadeDrop(subject, dependants, cascades);
+    requireNewestDependants(before, dependants);
+  }
+
+  /**
+   * Refuses a CASCADE that has dropped a view whose newest definition is none of {@code targets}
+   * and reads no dropped view. That view cannot stay either, since its old definition still
+   * answers.
+   */
+  private void requireNewestDependants(List<DeclaredView> before, List<DeclaredView> targets) {
+    if (!script.isNew()) {
+      return;
+    }
+    Map<Integer, DeclaredView> droppedByLineageId = new TreeMap<>();
+    Sets.difference(ImmutableSet.copyOf(before), Set.copyOf(views))
+        .forEach(view -> droppedByLineageId.put(view.lineageId(), view));
+    for (DeclaredView newest : droppedByLineageId.values()) {
+      if (!targets.contains(newest)
+          && droppedByLineageId.values().stream().noneMatch(newest::readsView)) {
+        throw new SchemaException(
+            "CASCADE would drop view %s for its former definition, which answers until its replacement is ready; apply the DROP in a later change, when it is ready"
+                .formatted(newest));
+      }
+    }
+  }
+
+  private void cascadeDrop(String subject, List<DeclaredView> dependants, boolean cascades) {
     if (!cascades && !dependants.isEmpty()) {
       throw new SchemaException(
           "%s cannot be dropped, because the views %s read it; drop or replace them first, or add CASCADE"
@@ -552,7 +690,7 @@ final class ViewStatements {
     int viewId = nextViewId++;
     views.add(
         declareView(
-            new DeclaredView.Ids(viewId, viewId, viewId),
+            DeclaredView.Ids.ofNewLineage(viewId),
             CheckConstraint.formatViewName(table.name(), constraintName),
             new ViewSource(sql, script.ddlVersion(), script.zones(), inputs, null, check)));
     replacementIds.add(viewId);

@@ -13,16 +13,22 @@ import java.util.List;
 final class SchemaLog {
   final SchemaCatalog catalog;
   private final LakeConfig config;
+  private final int ddlVersion;
   private LakeState state;
   private long nextProposalId;
   private long timeMillis;
 
   SchemaLog(String ddl) {
-    config =
-        new LakeConfig("lake", 0, SchemaDefinition.capture(ddl), 1, 1, 1, 1_000, 1_000, "UTC", 0);
+    this(ddl, LogRules.CURRENT.featureLevel());
+  }
+
+  SchemaLog(String ddl, int featureLevel) {
+    ddlVersion = FeatureLevel.getDdlVersion(featureLevel);
+    SchemaDefinition definition = SchemaDefinition.capture(null, ddl, ddlVersion);
+    config = new LakeConfig("lake", 0, definition, 1, 1, 1, 1_000, 1_000, "UTC", 0);
     catalog = new SchemaCatalog(config.schema().compile());
     state = new LakeState(config, catalog, Manifest.createInitial(config));
-    applyCommand(new Command.SetRules(LogRules.CURRENT));
+    applyCommand(new Command.SetRules(LogRules.CURRENT.withFeatureLevel(featureLevel)));
   }
 
   Schema getSchema() {
@@ -42,7 +48,7 @@ final class SchemaLog {
   }
 
   void changeSchema(String ddl) {
-    SchemaDefinition definition = SchemaDefinition.capture(getSchema(), ddl);
+    SchemaDefinition definition = SchemaDefinition.capture(getSchema(), ddl, ddlVersion);
     assertThat(applyCommand(Command.ChangeSchema.create(getSchema(), definition, 1)))
         .isEqualTo(new Outcome.Applied());
   }

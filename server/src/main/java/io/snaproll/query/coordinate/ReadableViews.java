@@ -18,6 +18,7 @@ import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.schema.Grant;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
+import io.snaproll.schema.ViewDefect;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Decides which views a query may name, and at which snapshots: a view that a schema change created
  * is exact only from the end of its backfill, and a dropped view remains at pinned and tagged
  * snapshots. A name always means the view that had it at the answer's snapshot. No view is readable
- * in a {@link SourceGap} of its tables. Thread-safe.
+ * in a {@link SourceGap} of its tables, or with a {@link ViewDefect}. Thread-safe.
  */
 final class ReadableViews {
   private static final int MAX_TAGGED_PARSER_COUNT = 32;
@@ -192,6 +193,21 @@ final class ReadableViews {
     return query.requiredGrant() != Grant.NONE && grantLease.isExpired();
   }
 
+  private RequestException createDefectError(ViewDefect defect, Query query, long snapshotId) {
+    // The message may name views that are not granted.
+    String detail =
+        query.requiredGrant() == Grant.NONE
+            ? defect.message()
+            : "view=%s cannot be read at this snapshot; verify reports the cause to an admin"
+                .formatted(query.view());
+    if (defect.kind() == ViewDefect.Kind.LOST_ISOLATION) {
+      return RequestException.forbidden(detail);
+    }
+    return defect.isTemporary() && !log.getState().isHeld(snapshotId)
+        ? RequestException.unavailable(detail)
+        : new RequestException(ErrorCode.VIEW_FAILED, detail);
+  }
+
   private @Nullable RequestException findRefusal(
       SchemaCatalog.Versions versions, Query query, long snapshotId) {
     View view = query.view();
@@ -229,6 +245,11 @@ final class ReadableViews {
                   + " earlier snapshot or tag is not supported; query the tag's events with"
                   + " duckdb-view")
               .formatted(view, snapshotId, firstSnapshotId));
+    }
+    ViewDefect defect =
+        versions.findSchema(snapshotId).findDefect(view.id(), query.requiredGrant());
+    if (defect != null) {
+      return createDefectError(defect, query, snapshotId);
     }
     SourceGap gap = log.getState().getSources().findGap(view, snapshotId);
     if (gap == null) {
