@@ -1,5 +1,6 @@
 package io.snaproll.access;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.InetAddresses;
@@ -12,19 +13,24 @@ import com.nimbusds.jose.crypto.RSASSAVerifier;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.util.Base64URL;
-import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jose.util.JSONObjectUtils;
+import io.snaproll.common.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.ParseException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +43,7 @@ public final class ProviderKeys {
   public static final long MIN_RELOAD_INTERVAL_MILLIS = 2_000;
 
   private static final long URL_RELOAD_INTERVAL_MILLIS = 60_000;
-  private static final int TIMEOUT_MILLIS = 5_000;
+  private static final int TIMEOUT_MILLIS = 10_000;
   private static final int MAX_SET_BYTES = 1 << 20;
   private static final int MIN_RSA_BITS = 2_048;
 
@@ -104,17 +110,11 @@ public final class ProviderKeys {
   private void reloadKeys() throws IOException {
     List<Key> oldKeys = keys;
     List<Key> newKeys = new ArrayList<>();
-    try {
-      for (JWK jwk : JWKSet.parse(readText()).getKeys()) {
-        Key key = oldKeys.stream().filter(old -> old.jwk.equals(jwk)).findAny().orElse(null);
-        key = key == null ? tryCreateKey(jwk) : key;
-        if (key != null) {
-          newKeys.add(key);
-        }
+    for (Object member : readMembers()) {
+      Key key = tryParseKey(member);
+      if (key != null) {
+        newKeys.add(oldKeys.stream().filter(old -> old.jwk.equals(key.jwk)).findAny().orElse(key));
       }
-    } catch (IOException | ParseException | JOSEException | RuntimeException e) {
-      // The library throws a NullPointerException for some malformed keys.
-      throw new IOException("cannot read --jwks %s: %s".formatted(location, e), e);
     }
     keys = List.copyOf(newKeys);
     oldKeys.forEach(key -> key.isRemoved = !newKeys.contains(key));
@@ -125,11 +125,54 @@ public final class ProviderKeys {
     }
   }
 
+  private List<Object> readMembers() throws IOException {
+    try {
+      List<Object> members =
+          JSONObjectUtils.getJSONArray(JSONObjectUtils.parse(readText()), "keys");
+      if (members == null) {
+        throw new ParseException("the set has no member named keys", 0);
+      }
+      return members;
+    } catch (IOException | ParseException | RuntimeException e) {
+      throw new IOException("cannot read --jwks %s: %s".formatted(location, e), e);
+    }
+  }
+
+  /** RFC 7517, section 5: a key that is unsupported or malformed does not invalidate its set. */
+  private static @Nullable Key tryParseKey(@Nullable Object member) {
+    try {
+      return tryCreateKey(JWK.parse(Json.MAPPER.writeValueAsString(member)));
+    } catch (ParseException | JOSEException | RuntimeException _) {
+      // The library throws a NullPointerException for some malformed keys.
+      return null;
+    }
+  }
+
+  /** The timeout covers the body too. */
+  private static String fetchText(URI url) {
+    HttpClient client =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .followRedirects(HttpClient.Redirect.NORMAL)
+            .build();
+    try {
+      HttpResponse<String> response =
+          client
+              .sendAsync(
+                  HttpRequest.newBuilder(url).build(),
+                  BodyHandlers.limiting(BodyHandlers.ofString(UTF_8), MAX_SET_BYTES))
+              .orTimeout(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+              .join();
+      checkState(response.statusCode() == 200, "the response has status=%s", response.statusCode());
+      return response.body();
+    } finally {
+      client.shutdownNow();
+    }
+  }
+
   private String readText() throws IOException {
     if (url != null) {
-      return new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_SET_BYTES)
-          .retrieveResource(url.toURL())
-          .getContent();
+      return fetchText(url);
     }
     try (InputStream input = Files.newInputStream(Path.of(location))) {
       return new String(input.readNBytes(MAX_SET_BYTES), UTF_8);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -21,15 +22,20 @@ import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jose.util.Base64URL;
+import com.sun.net.httpserver.HttpServer;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -172,6 +178,61 @@ final class IdentityProviderTest {
 
     assertThat(authenticator.authenticate(nextToken).role()).isEqualTo(AccessRole.ADMIN);
     assertRefused(authenticator, token, "kid='a'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'kty':'EC','crv':'BP-256','use':'enc','x':'AQ','y':'AQ'}",
+        "{'kty':'RSA','n':'AQ','e':'AQAB','key_ops':['unknown']}",
+        "{'kty':'RSA','e':'AQAB'}",
+        "{'kty':'RSA','n':'AQ','e':'AQAB'}",
+        "{'kid':'no type'}",
+        "7",
+        "null"
+      })
+  void rotatesKeysBesideAnUnsupportedOne(String unsupportedKey) throws Exception {
+    TokenAuthenticator authenticator = createAuthenticator(ClaimMapping.DEFAULT);
+    String oldToken = signClaims(ADMIN_CLAIMS, key);
+    assertThat(authenticator.authenticate(oldToken).role()).isEqualTo(AccessRole.ADMIN);
+    ECKey newKey = new ECKeyGenerator(Curve.P_256).keyID("b").generate();
+    Files.writeString(
+        Path.of(writeKeys()),
+        "{\"keys\":[%s,%s]}".formatted(unsupportedKey.replace('\'', '"'), newKey.toPublicJWK()));
+
+    keys.reloadIfDue(0);
+
+    assertThat(authenticator.authenticate(signClaims(ADMIN_CLAIMS, newKey)).role())
+        .isEqualTo(AccessRole.ADMIN);
+    assertRefused(authenticator, oldToken, "kid='a'");
+  }
+
+  @Test
+  @Timeout(30)
+  void reloadEndsWhenTheProviderSendsItsBodyTooSlowly() throws Exception {
+    HttpServer provider =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    provider.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          for (int count = 0; count < 200; count++) {
+            exchange.getResponseBody().write(' ');
+            exchange.getResponseBody().flush();
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+          }
+        });
+    provider.start();
+    try {
+      ProviderKeys slowKeys =
+          new ProviderKeys("http://localhost:" + provider.getAddress().getPort());
+
+      assertThatIOException()
+          .isThrownBy(() -> slowKeys.reloadIfDue(0))
+          .withMessageContaining("Timeout");
+    } finally {
+      provider.stop(0);
+    }
   }
 
   @Test
