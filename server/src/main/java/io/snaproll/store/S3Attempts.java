@@ -73,7 +73,7 @@ final class S3Attempts {
     }
     FailureBudget.Permit permit = budget.acquirePermit();
     return status -> {
-      budget.releasePermit(permit, status == NO_RESPONSE || status == 429 || status >= 500);
+      budget.releasePermit(permit, isFailure(status));
       throttling.recordResponse(status == 429 || status == 503);
     };
   }
@@ -89,6 +89,11 @@ final class S3Attempts {
         token = awaitRetry(token, failure);
       }
     }
+  }
+
+  /** A missing key, a lost race, an unmet condition and a range after the end are usual answers. */
+  private static boolean isFailure(int status) {
+    return status / 100 != 2 && status != 404 && status != 409 && status != 412 && status != 416;
   }
 
   private <T> T sendOnce(Supplier<T> request) throws InterruptedIOException {

@@ -1,6 +1,7 @@
 package io.snaproll.store;
 
 import com.google.common.base.Strings;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -11,12 +12,15 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.core.sync.ResponseTransformer;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.CreateMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
@@ -24,6 +28,7 @@ import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
 /**
  * The S3 requests that a store needs, with keys relative to its prefix and IOExceptions for
@@ -58,7 +63,13 @@ record S3Bucket(S3Traffic traffic, S3Location location) {
             "PreconditionFailed",
             "write",
             key,
-            () -> traffic.getClient().putObject(request.build(), wrapContent(content, onSent)))
+            () ->
+                requireField(
+                    "ETag",
+                    traffic
+                        .getClient()
+                        .putObject(request.build(), wrapContent(content, onSent))
+                        .eTag()))
         != null;
   }
 
@@ -124,62 +135,59 @@ record S3Bucket(S3Traffic traffic, S3Location location) {
   }
 
   Upload createUpload(String key, String writeId) throws IOException {
-    var response =
+    CreateMultipartUploadRequest request =
+        CreateMultipartUploadRequest.builder()
+            .bucket(location.bucket())
+            .key(location.toObjectKey(key))
+            .metadata(Map.of(WRITE_ID, writeId))
+            .checksumAlgorithm(ChecksumAlgorithm.CRC32)
+            .build();
+    return new Upload(
+        key,
         send(
             "write",
             key,
             () ->
-                traffic
-                    .getClient()
-                    .createMultipartUpload(
-                        request ->
-                            request
-                                .bucket(location.bucket())
-                                .key(location.toObjectKey(key))
-                                .metadata(Map.of(WRITE_ID, writeId))
-                                .checksumAlgorithm(ChecksumAlgorithm.CRC32)));
-    return new Upload(key, response.uploadId());
+                requireField(
+                    "UploadId", traffic.getClient().createMultipartUpload(request).uploadId())));
   }
 
   CompletedPart uploadPart(Upload upload, int partNumber, byte[] content) throws IOException {
-    var response =
-        send(
-            "write",
-            upload.key(),
-            () ->
-                traffic
-                    .getClient()
-                    .uploadPart(
-                        request ->
-                            request
-                                .bucket(location.bucket())
-                                .key(location.toObjectKey(upload.key()))
-                                .uploadId(upload.id())
-                                .partNumber(partNumber)
-                                .checksumAlgorithm(ChecksumAlgorithm.CRC32)
-                                .overrideConfiguration(S3Clients.limitUploadTime(content.length)),
-                        wrapContent(content, () -> {})));
-    return CompletedPart.builder()
-        .partNumber(partNumber)
-        .eTag(response.eTag())
-        .checksumCRC32(response.checksumCRC32())
-        .build();
+    UploadPartRequest request =
+        UploadPartRequest.builder()
+            .bucket(location.bucket())
+            .key(location.toObjectKey(upload.key()))
+            .uploadId(upload.id())
+            .partNumber(partNumber)
+            .checksumAlgorithm(ChecksumAlgorithm.CRC32)
+            .overrideConfiguration(S3Clients.limitUploadTime(content.length))
+            .build();
+    return send(
+        "write",
+        upload.key(),
+        () -> {
+          var response = traffic.getClient().uploadPart(request, wrapContent(content, () -> {}));
+          return CompletedPart.builder()
+              .partNumber(partNumber)
+              .eTag(requireField("ETag", response.eTag()))
+              .checksumCRC32(response.checksumCRC32())
+              .build();
+        });
   }
 
+  /** S3 sends the status 200 before it assembles the object, so only the body confirms that. */
   void completeUpload(Upload upload, List<CompletedPart> parts) throws IOException {
+    CompleteMultipartUploadRequest request =
+        CompleteMultipartUploadRequest.builder()
+            .bucket(location.bucket())
+            .key(location.toObjectKey(upload.key()))
+            .uploadId(upload.id())
+            .multipartUpload(completed -> completed.parts(parts))
+            .build();
     send(
         "write",
         upload.key(),
-        () ->
-            traffic
-                .getClient()
-                .completeMultipartUpload(
-                    request ->
-                        request
-                            .bucket(location.bucket())
-                            .key(location.toObjectKey(upload.key()))
-                            .uploadId(upload.id())
-                            .multipartUpload(completed -> completed.parts(parts))));
+        () -> requireField("ETag", traffic.getClient().completeMultipartUpload(request).eTag()));
   }
 
   /** Does nothing if the upload has ended. */
@@ -243,7 +251,21 @@ record S3Bucket(S3Traffic traffic, S3Location location) {
     if (page.isTruncated() == null) {
       throw SdkClientException.create("the response is not a listing; check AWS_ENDPOINT_URL");
     }
+    if (page.isTruncated()) {
+      requireField("NextContinuationToken", page.nextContinuationToken());
+    }
     return page;
+  }
+
+  /**
+   * The SDK takes an empty response for a success whose fields are null. The request is retried.
+   */
+  @CanIgnoreReturnValue
+  private static String requireField(String name, @Nullable String value) {
+    if (value == null || value.isEmpty()) {
+      throw RetryableException.create("the response has no " + name);
+    }
+    return value;
   }
 
   /** {@link RequestBody#fromBytes} would copy the array. */

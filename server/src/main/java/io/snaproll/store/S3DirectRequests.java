@@ -162,7 +162,9 @@ final class S3DirectRequests {
                 completion.complete(true);
               }
             });
-    return response != null && response.headers().isSuccessful();
+    return response != null
+        && response.headers().isSuccessful()
+        && response.headers().firstMatchingHeader("ETag").isPresent();
   }
 
   private @Nullable Response trySendWithoutBody(

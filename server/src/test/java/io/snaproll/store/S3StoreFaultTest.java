@@ -8,6 +8,7 @@ import static io.snaproll.store.ObjectStoreContract.createContent;
 import static io.snaproll.store.ObjectStoreContract.formatMarker;
 import static io.snaproll.store.S3Transfers.PART_BYTES;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -100,10 +101,12 @@ class S3StoreFaultTest {
         .hasSizeBetween(1, 2);
   }
 
-  @Test
-  void callersThatRepeatRefusedOperationsStayWithinTheBudget() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"503, SlowDown", "400, ExpiredToken", "403, AccessDenied"})
+  void callersThatRepeatRefusedOperationsStayWithinTheBudget(int status, String errorCode)
+      throws IOException {
     BoundStore bound = bindStore();
-    proxy.inject("", ALWAYS, respondWithError(503, "SlowDown"));
+    proxy.inject("", ALWAYS, respondWithError(status, errorCode));
     proxy.takeRequestLines();
     long startNanos = System.nanoTime();
     int callerCount = 30;
@@ -129,7 +132,7 @@ class S3StoreFaultTest {
             callerCount
                 + FailureBudget.MAX_TOKEN_COUNT
                 + elapsedSeconds * S3Attempts.LIVE_FAILURES_PER_SECOND);
-    assertThat(bound.getBatchIntervalMillis()).isPositive();
+    assertThat(bound.getBatchIntervalMillis() > 0).as("is throttled").isEqualTo(status == 503);
   }
 
   @Test
@@ -412,6 +415,39 @@ class S3StoreFaultTest {
     assertThat(peer.get("data/1")).isEqualTo(content);
   }
 
+  @ParameterizedTest
+  @CsvSource({"^POST .*\\?uploads", "^PUT .*partNumber=2", "^POST .*\\?uploadId"})
+  void uploadRepeatsARequestWhoseResponseConfirmsNothing(String request) throws IOException {
+    byte[] content = createContent(PART_BYTES + 1);
+    proxy.inject(request, 1, respond(200, ""));
+
+    store.putFile("data/1", Files.write(directory.resolve("source"), content));
+
+    assertThat(peer.get("data/1")).isEqualTo(content);
+  }
+
+  @Test
+  void writeFailsUnlessTheStoreConfirmsTheObject() throws IOException {
+    Path source = Files.write(directory.resolve("source"), createContent(PART_BYTES + 1));
+    store.put("log/0", new byte[1]);
+    assertThat(store.get("log/0")).as("the read that enables direct requests").hasSize(1);
+    proxy.inject("^(PUT [^?]* |POST .*\\?uploadId)", ALWAYS, respond(200, ""));
+
+    assertThatIOException().isThrownBy(() -> store.putIfAbsent("log/1", new byte[1]));
+    assertThatIOException().isThrownBy(() -> store.put("index/1", new byte[1]));
+    assertThatIOException()
+        .isThrownBy(() -> store.putFile("data/1", source))
+        .withMessageContaining("has no ETag");
+  }
+
+  @Test
+  void truncatedListingWithoutATokenFails() {
+    String listing = "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>";
+    proxy.inject("^GET", ALWAYS, respond(200, listing));
+
+    assertThatIOException().isThrownBy(() -> store.list("data/"));
+  }
+
   @Test
   void abortedUploadFailsEvenIfAnotherUploadCreatedItsKey() throws IOException {
     Path source = Files.write(directory.resolve("source"), createContent(PART_BYTES + 1));
@@ -454,12 +490,16 @@ class S3StoreFaultTest {
 
   @Test
   void startupCheckRefusesAServerThatIgnoresACondition() {
-    proxy.inject("If-Match", ALWAYS, respond(200, ""));
+    FaultProxy.Fault confirmation =
+        _ ->
+            "HTTP/1.1 200 OK\r\nConnection: close\r\nETag: \"1\"\r\nContent-Length: 0\r\n\r\n"
+                .getBytes(UTF_8);
+    proxy.inject("If-Match", ALWAYS, confirmation);
     assertThatIOException()
         .isThrownBy(store::checkConditionalWrites)
         .withMessageContaining("If-Match");
 
-    proxy.inject("If-None-Match", ALWAYS, respond(200, ""));
+    proxy.inject("If-None-Match", ALWAYS, confirmation);
     assertThatIOException()
         .isThrownBy(store::checkConditionalWrites)
         .withMessageContaining("put-if-absent");

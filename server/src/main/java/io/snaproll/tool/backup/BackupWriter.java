@@ -60,6 +60,12 @@ public final class BackupWriter {
       if (missingKeys.isEmpty() && (!lacksDerivedObject || passCount >= DERIVED_PASS_COUNT)) {
         Backup backup = new Backup(lake.config(), manifest, derivedKeys);
         backup.write(target);
+        Backup stored = Backup.readNewest(target);
+        if (stored == null || stored.manifest().snapshotId() < manifest.snapshotId()) {
+          throw new IOException(
+              "%s lacks the backup of snapshot=%d after it was written"
+                  .formatted(target.locate(""), manifest.snapshotId()));
+        }
         deleteObsoleteObjects(backup);
         // An interrupted backup may have left values that are erased by now.
         target.discardStalledPuts(stopwatch.elapsed());

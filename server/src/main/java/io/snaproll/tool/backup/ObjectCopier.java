@@ -90,12 +90,21 @@ final class ObjectCopier {
       } else {
         target.put(item.key, reader.part);
       }
+      checkWritten(item.key, (int) reader.checksum.getValue());
       checkedKeys.add(item.key);
       copiedCount.increment();
       copiedBytes.add(reader.offset);
       return true;
     } catch (FileNotFoundException e) {
       return false;
+    }
+  }
+
+  private void checkWritten(String key, int expectedChecksum) throws IOException {
+    Integer checksum = computeChecksum(target, key);
+    // A concurrent backup may replace such an object with another version of it.
+    if (checksum == null || (checksum != expectedChecksum && !LakeObjects.isReplaceable(key))) {
+      throw new IOException(target.locate(key) + " is missing or differs after it was written");
     }
   }
 

@@ -1,6 +1,7 @@
 package io.snaproll.tool.backup;
 
 import io.snaproll.lake.Backup;
+import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.LakeState;
@@ -65,6 +66,7 @@ public final class Restorer {
       config = publishLake(backup);
     }
     Restoration restoration = config.restorations().getLast();
+    checkOpens(restoration);
     return "Restored snapshot %d as lake %s with lake_id %s; its snapshot ids continue at %d; %s"
         .formatted(
             restoration.backupSnapshotId(),
@@ -72,6 +74,15 @@ public final class Restorer {
             config.lakeId(),
             restoration.firstSnapshotId(),
             copier.describeProgress());
+  }
+
+  private void checkOpens(Restoration restoration) throws IOException {
+    long snapshotId = new CommitLog(Lake.open(target)).loadLatestState().getLatest().id();
+    if (snapshotId < restoration.backupSnapshotId()) {
+      throw new IOException(
+          "%s lacks snapshot=%d after it was written; empty it, and restore again"
+              .formatted(target.locate(""), restoration.backupSnapshotId()));
+    }
   }
 
   private LakeConfig publishLake(Backup backup) throws IOException {
