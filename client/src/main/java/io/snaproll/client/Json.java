@@ -15,7 +15,7 @@ import tools.jackson.databind.ser.std.ToStringSerializerBase;
 final class Json {
   static final JsonMapper MAPPER =
       JsonMapper.builder()
-          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .propertyNamingStrategy(new SnakeCase())
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .enable(StreamWriteFeature.WRITE_BIGDECIMAL_AS_PLAIN)
           // A repeated write must have the same bytes, and a map's order can differ between JVMs.
@@ -26,6 +26,14 @@ final class Json {
                   .addSerializer(Timestamp.class, new TimestampSerializer())
                   .addSerializer(Date.class, ToStringSerializer.instance))
           .build();
+
+  /** Jackson's strategy would turn the field {@code _deleted} into a column. */
+  private static final class SnakeCase extends PropertyNamingStrategies.SnakeCaseStrategy {
+    @Override
+    public String translate(String name) {
+      return name.equals("_deleted") || name.equals("_table") ? name : super.translate(name);
+    }
+  }
 
   private static final class TimestampSerializer extends ToStringSerializerBase {
     TimestampSerializer() {

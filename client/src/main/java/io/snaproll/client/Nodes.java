@@ -3,6 +3,7 @@ package io.snaproll.client;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
@@ -90,7 +91,10 @@ final class Nodes {
     }
   }
 
-  /** Like {@link #send}, but returns with the response's head, which {@code headTimeout} limits. */
+  /**
+   * Like {@link #send}, but returns with the response's head, which {@code headTimeout} limits.
+   * Beyond the attempt timeout, it waits only for a node that answers its liveness check.
+   */
   InputStream openStream(
       Request request, String mediaType, Duration headTimeout, Query... queries) {
     return (InputStream)
@@ -112,6 +116,7 @@ final class Nodes {
     private int firstIndex;
     private final long deadlineNanos;
     private final @Nullable String streamedType;
+    private final boolean checksLiveness;
     private long attemptTimeoutNanos;
     private boolean hasTimedOut;
     private boolean mayHaveEffect;
@@ -123,6 +128,7 @@ final class Nodes {
         long deadlineNanos,
         Duration attemptTimeout) {
       this.streamedType = streamedType;
+      checksLiveness = attemptTimeout.compareTo(getAttemptTimeout()) > 0;
       attemptTimeoutNanos = attemptTimeout.toNanos();
       this.deadlineNanos = deadlineNanos;
       this.firstIndex = firstIndex;
@@ -192,7 +198,7 @@ final class Nodes {
           settings.httpClient().sendAsync(buildRequest(url), this::createBodySubscriber);
       HttpResponse<Object> response;
       try {
-        response = pending.get(attemptTimeoutNanos, TimeUnit.NANOSECONDS);
+        response = awaitResponse(url, pending);
       } catch (ExecutionException | TimeoutException e) {
         Throwable cause =
             e instanceof ExecutionException && e.getCause() != null ? e.getCause() : e;
@@ -208,6 +214,35 @@ final class Nodes {
       }
       mayHaveEffect |= response.statusCode() >= 500;
       throw readProblem(url, response);
+    }
+
+    private HttpResponse<Object> awaitResponse(URI url, Future<HttpResponse<Object>> pending)
+        throws ExecutionException, InterruptedException, TimeoutException {
+      long endNanos = System.nanoTime() + attemptTimeoutNanos;
+      long intervalNanos = getAttemptTimeout().toNanos();
+      while (checksLiveness && endNanos - System.nanoTime() > intervalNanos) {
+        try {
+          return pending.get(intervalNanos, TimeUnit.NANOSECONDS);
+        } catch (TimeoutException e) {
+          if (!isLive(url) && !pending.isDone()) {
+            throw e;
+          }
+        }
+      }
+      return pending.get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+
+    private boolean isLive(URI url) throws InterruptedException {
+      HttpRequest check =
+          HttpRequest.newBuilder(URI.create(url + "/health/live"))
+              .timeout(getAttemptTimeout())
+              .build();
+      try {
+        var unused = settings.httpClient().send(check, HttpResponse.BodyHandlers.discarding());
+        return true;
+      } catch (IOException e) {
+        return false;
+      }
     }
 
     private BodySubscriber<Object> createBodySubscriber(HttpResponse.ResponseInfo head) {

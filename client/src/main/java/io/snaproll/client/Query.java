@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -17,6 +18,19 @@ import tools.jackson.databind.JsonNode;
  * strings, numbers, booleans, or dates and times of {@code java.time}.
  */
 public final class Query {
+  private static final Set<String> PARAMETER_NAMES =
+      Set.of(
+          "format",
+          "group_by",
+          "limit",
+          "max_staleness_ms",
+          "measures",
+          "min_snapshot",
+          "offset",
+          "order_by",
+          "snapshot",
+          "tag");
+
   private final String text;
 
   private Query(String text) {
@@ -39,7 +53,7 @@ public final class Query {
       throw new IllegalArgumentException("the values of " + dimension + " are empty");
     }
     StringBuilder extended = new StringBuilder(text);
-    values.forEach(value -> extended.append(formatParameter(dimension, value)));
+    values.forEach(value -> extended.append(formatParameter(formatEquality(dimension), value)));
     return new Query(extended.toString());
   }
 
@@ -101,7 +115,7 @@ public final class Query {
     if (!text.startsWith(viewPrefix)) {
       return null;
     }
-    String prefix = encode(dimension) + "=";
+    String prefix = encode(formatEquality(dimension)) + "=";
     List<String> parameters =
         Arrays.stream(text.substring(viewPrefix.length()).split("&", -1))
             .filter(parameter -> parameter.startsWith(prefix))
@@ -109,6 +123,10 @@ public final class Query {
     return parameters.size() == 1
         ? URLDecoder.decode(parameters.getFirst().substring(prefix.length()), UTF_8)
         : null;
+  }
+
+  private static String formatEquality(String dimension) {
+    return PARAMETER_NAMES.contains(dimension) ? dimension + ".eq" : dimension;
   }
 
   private Query addParameter(String name, Object value) {

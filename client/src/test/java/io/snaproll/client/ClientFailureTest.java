@@ -4,17 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,6 +26,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -106,6 +111,38 @@ class ClientFailureTest {
     assertThat(client.query(Query.from("report")).snapshotId()).isEqualTo(3);
     assertThat(overtakeFlags).containsExactly(true, false);
     assertThat(tiles).map(tile -> tile.join().snapshotId()).containsExactly(2L, 4L);
+  }
+
+  @Test
+  @Timeout(60)
+  void changesWaitForALiveNodeButNotForAPausedOne() throws IOException {
+    CountDownLatch livenessChecks = new CountDownLatch(2);
+    server.createContext(
+        "/health/live",
+        exchange -> {
+          livenessChecks.countDown();
+          exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        });
+    setResponse(
+        200,
+        _ -> {
+          Uninterruptibles.awaitUninterruptibly(livenessChecks);
+          return "{\"columns\":[\"n\"],\"rows\":[[7]]}";
+        });
+    try (ServerSocket pausedNode = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      // A client starts at a random node.
+      for (int attempt = 0; attempt < 6; attempt++) {
+        List<Long> values = new ArrayList<>();
+        SnaprollClient.builder(
+                "http://localhost:" + pausedNode.getLocalPort(),
+                "http://localhost:" + server.getAddress().getPort())
+            .setAttemptTimeout(Duration.ofMillis(300))
+            .build()
+            .readChanges(Query.from("v"), 1, 2, row -> values.add(row.getLong("n")));
+        assertThat(values).containsExactly(7L);
+      }
+    }
   }
 
   private void setResponse(int status, UnaryOperator<String> createBody) {

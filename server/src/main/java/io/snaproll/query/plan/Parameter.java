@@ -65,6 +65,13 @@ record Parameter(
                 operator));
       }
     }
+    // A client that does not know the kind of the view always sends the suffix.
+    for (ResultColumn dimension : dimensions) {
+      if (view.findRowKey() == null && KIND_NAMES.contains(dimension.name())) {
+        parameters.add(
+            new Parameter(dimension.name() + ".eq", Kind.FILTER, dimension, FilterOperator.EQUAL));
+      }
+    }
     for (Kind kind : Kind.values()) {
       if (kind != Kind.FILTER && (kind != Kind.OFFSET || view.findRowKey() != null)) {
         parameters.add(
