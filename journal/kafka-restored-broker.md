@@ -17,4 +17,5 @@ An absent record needs no operator if it precedes the partition's first offset: 
 Transaction markers and aborted records between the record and the cursor are fetched again, and must still yield nothing. A cursor that has passed only such offsets remembers where it began.
 
 **Cost.** A compacted topic needs a skip if a node is down for long enough that its last record is replaced and cleaned; `min.compaction.lag.ms` prevents that. The skip continues at the oldest record, because the point of divergence is unknown.
-Cursors of releases 1 and 2 have no hash until their next record. They continue as their release did, since stopping would ask every operator a question that none can answer.
+Cursors of releases 1 and 2 have no hash. They continue as their release did, since stopping would ask every operator a question that none can answer.
+Their first fetch takes the hash of the record before the cursor, so an idle partition notices each later restore (`PartitionReaderTest.cursorWithoutAHashTakesThatOfTheRecordBeforeIt`). A restore before that fetch leaves no evidence.

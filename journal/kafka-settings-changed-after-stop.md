@@ -8,4 +8,7 @@ Suspected in a model's review of another check, and shown on real programs. A pa
 
 **Test.** `DebeziumVersionsTest.gapStopsOnlyIfATombstoneMayHaveExpiredSinceThePartitionsEnd`.
 
-**What remains.** Kafka keeps no history of a topic's settings, so a change between the compaction and the first read of its gap hides the loss. So a sufficient `delete.retention.ms` is a stated requirement.
+**A change before the first stop.** Raising the setting between the compaction and the first read of its gap hid the loss too. The cursor now has `min_retention_millis`, the lowest setting seen since the partition's end was last reached, and a gap is judged by that.
+A raised setting counts once the end is reached again. An earlier release ignores the field. The test is `gapStopsIfRetentionWasRaisedOrCompactionEndedWhileItWasUnread`.
+
+**What remains.** Kafka keeps no history of a topic's settings, so one that is lowered and raised again while no node reads the topic hides the loss.

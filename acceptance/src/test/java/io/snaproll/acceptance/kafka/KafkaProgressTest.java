@@ -8,6 +8,7 @@ import static io.snaproll.acceptance.harness.Waiting.waitUntil;
 import io.snaproll.acceptance.harness.Cluster;
 import java.io.IOException;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AutoClose;
@@ -57,6 +58,43 @@ class KafkaProgressTest {
           "DROP TABLE items CASCADE;"
               + ITEMS_DDL.replace("counts", "recounts").replace("'", "\\u0027"));
       waitForItemCount(cluster, "recounts", 4);
+    }
+  }
+
+  @Test
+  void invalidRecordsWaitForAMissingDeadLetterTopicWithoutHoldingBackOthers() throws IOException {
+    int invalidCount = 2_000;
+    broker.createTopic("invalid", 4, Map.of());
+    broker.createTopic("valid", 1, Map.of());
+    try (Cluster cluster =
+            Cluster.builder("kafka-late-dead-letters")
+                .addNodes(1)
+                .addNodeArguments(
+                    "--kafka-json=invalid=items",
+                    "--kafka-json=valid=items",
+                    "--kafka-dead-letter-topic=dead",
+                    "--kafka-config",
+                    broker.writeClientConfig(Map.of("max.block.ms", "600000")))
+                .startCluster();
+        KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
+      changeSchema(cluster.getClient(0), ITEMS_DDL.replace("'", "\\u0027"));
+      for (int i = 0; i < invalidCount; i++) {
+        var _ = producer.send(new ProducerRecord<>("invalid", i % 4, "key", "{" + i));
+      }
+      produceItem(producer, "invalid", 0, 1);
+      waitUntil(
+          "the partitions with invalid records stop",
+          () -> readMetric(cluster.getClient(0), "snaproll_kafka_stopped_partitions") == 4);
+      produceItem(producer, "valid", 0, 2);
+      waitForItemCount(cluster, "counts", 1);
+
+      broker.createTopic("dead", 1, Map.of());
+      waitForItemCount(cluster, "counts", 2);
+      waitUntil(
+          "every invalid record has a copy",
+          () ->
+              broker.readRecords("dead").stream().map(ConsumerRecord::value).distinct().count()
+                  == invalidCount);
     }
   }
 

@@ -58,7 +58,8 @@ final class DebeziumDecoder {
           record,
           record.value() == null ? "" : readOperation(valueReader.readMessage(record.value())),
           state);
-    } catch (JacksonException _) {
+    } catch (RuntimeException _) {
+      // Whatever has made the record invalid recurs here.
       state.deletedKeyHash = null;
     }
   }

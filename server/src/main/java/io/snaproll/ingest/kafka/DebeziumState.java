@@ -33,6 +33,9 @@ final class DebeziumState {
   /** No tombstone after the cursor can have begun to expire before this time. */
   long completeMillis;
 
+  /** The lowest delete.retention.ms that the topic was seen to have since then, while compacted. */
+  @Nullable Long minRetentionMillis;
+
   /** A stop has found that a tombstone may have expired; no later setting restores it. */
   boolean mayLackDeletes;
 

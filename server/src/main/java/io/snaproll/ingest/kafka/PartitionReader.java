@@ -3,6 +3,7 @@ package io.snaproll.ingest.kafka;
 import static java.util.Objects.requireNonNull;
 
 import io.snaproll.common.RequestException;
+import io.snaproll.ingest.kafka.DeadLetters.Letter;
 import io.snaproll.ingest.kafka.KafkaPosition.RecordDigest;
 import io.snaproll.ingest.kafka.KafkaSettings.Format;
 import io.snaproll.ingest.kafka.migration.LegacyDebeziumState;
@@ -16,6 +17,7 @@ import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -117,7 +119,8 @@ final class PartitionReader {
     if (position.startOffset != null) {
       return new OffsetAndMetadata(position.startOffset);
     }
-    return new OffsetAndMetadata(position.offset, Optional.ofNullable(position.leaderEpoch), "");
+    return new OffsetAndMetadata(
+        Math.max(0, position.offset - 1), Optional.ofNullable(position.leaderEpoch), "");
   }
 
   /**
@@ -129,7 +132,16 @@ final class PartitionReader {
       List<ConsumerRecord<byte[], byte[]>> records, long nextOffset, LongSupplier firstOffset) {
     RecordDigest last = position.lastRecord;
     if (last == null && position.startOffset == null) {
-      // Formats 1 and 2 recorded nothing to compare.
+      // Formats 1 and 2 recorded nothing to compare, so only a later restore can be noticed.
+      if (records.isEmpty() || records.getFirst().offset() != position.offset - 1) {
+        return true;
+      }
+      Integer leaderEpoch = position.leaderEpoch;
+      if (leaderEpoch != null
+          && !leaderEpoch.equals(records.getFirst().leaderEpoch().orElse(leaderEpoch))) {
+        return false;
+      }
+      position.lastRecord = RecordDigest.compute(records.getFirst());
       return true;
     }
     for (ConsumerRecord<byte[], byte[]> record : records) {
@@ -250,9 +262,12 @@ final class PartitionReader {
     }
     Schema current = currentSchema.get();
     if (!tryParseRecords(unread, current, source.options(), output)) {
-      for (ConsumerRecord<byte[], byte[]> record : unread) {
+      for (int i = 0; i < unread.size(); i++) {
+        ConsumerRecord<byte[], byte[]> record = unread.get(i);
+        List<ConsumerRecord<byte[], byte[]>> laterRecords = unread.subList(i + 1, unread.size());
         passGap(record.offset(), record.leaderEpoch().orElse(null));
-        readOrSkipRecord(record, current, findTable(current), output);
+        Table table = findTable(current);
+        runOrSkip(record, () -> readRecord(record, laterRecords, current, table, output));
       }
     }
   }
@@ -270,13 +285,9 @@ final class PartitionReader {
     }
   }
 
-  private void readOrSkipRecord(
-      ConsumerRecord<byte[], byte[]> record,
-      Schema schema,
-      Table table,
-      Consumer<RowBatch> output) {
+  private void runOrSkip(ConsumerRecord<byte[], byte[]> record, Runnable read) {
     try {
-      runOrAccept(() -> readRecord(record, schema, table, output));
+      runOrAccept(read);
     } catch (PartitionStoppedException e) {
       if (!e.isSkippable() || !position.skipRequested || e.findAcceptance() != null) {
         throw e;
@@ -288,6 +299,7 @@ final class PartitionReader {
 
   private void readRecord(
       ConsumerRecord<byte[], byte[]> record,
+      List<ConsumerRecord<byte[], byte[]>> laterRecords,
       Schema schema,
       Table table,
       Consumer<RowBatch> output) {
@@ -298,9 +310,42 @@ final class PartitionReader {
       if (deadLetters == null) {
         throw new PartitionStoppedException(reason);
       }
-      deadLetters.send(record, reason);
+      deadLetters.send(
+          new Letter(record, reason), () -> listLaterLetters(record, laterRecords, schema, table));
       passRecord(record);
     }
+  }
+
+  /** Reads ahead with a copy of the position, up to a record that would stop the partition. */
+  private List<Letter> listLaterLetters(
+      ConsumerRecord<byte[], byte[]> invalid,
+      List<ConsumerRecord<byte[], byte[]>> laterRecords,
+      Schema schema,
+      Table table) {
+    PartitionReader lookahead =
+        new PartitionReader(
+            cursorName,
+            source,
+            versionRules,
+            tombstoneRetention.createDetached(),
+            currentSchema,
+            null,
+            null,
+            KafkaPosition.decode(position.encode()));
+    lookahead.passRecord(invalid);
+    List<Letter> letters = new ArrayList<>();
+    for (ConsumerRecord<byte[], byte[]> record : laterRecords) {
+      try {
+        lookahead.passGap(record.offset(), null);
+        lookahead.parseRecords(List.of(record), schema, table, source.options(), _ -> {});
+      } catch (IllegalArgumentException e) {
+        letters.add(new Letter(record, String.valueOf(e.getMessage())));
+        lookahead.passRecord(record);
+      } catch (PartitionStoppedException _) {
+        break;
+      }
+    }
+    return letters;
   }
 
   private void passRecord(ConsumerRecord<byte[], byte[]> record) {
@@ -325,7 +370,10 @@ final class PartitionReader {
       DebeziumState state = position.debezium.copy();
       List<byte[]> rows =
           records.stream()
-              .flatMap(record -> Stream.ofNullable(debezium.decodeRecord(table, record, state)))
+              .flatMap(
+                  record ->
+                      Stream.ofNullable(
+                          runDecoder(() -> debezium.decodeRecord(table, record, state))))
               .toList();
       parseRows(rows, schema, table, source.options()).forEach(output);
       if (!position.hasRows) {
@@ -338,11 +386,25 @@ final class PartitionReader {
     } else {
       List<byte[]> rows =
           records.stream()
-              .map(record -> source.decoder().decodeRow(record.topic(), record.value(), table))
+              .map(
+                  record ->
+                      runDecoder(
+                          () -> source.decoder().decodeRow(record.topic(), record.value(), table)))
               .toList();
       parseRows(rows, schema, table, options).forEach(output);
     }
     position.advancePast(records);
+  }
+
+  /** A record that breaks a decoder must not end the node, and then each one that takes it over. */
+  private static <T extends @Nullable Object> T runDecoder(Supplier<T> decoder) {
+    try {
+      return decoder.get();
+    } catch (IllegalArgumentException | PartitionStoppedException | RequestException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      throw new PartitionStoppedException("the record cannot be decoded: " + e);
+    }
   }
 
   private Table findTable(Schema schema) {
@@ -368,6 +430,8 @@ final class PartitionReader {
       throw new IllegalArgumentException(describeRowError(e), e);
     } catch (IOException e) {
       throw new IllegalArgumentException("the record is not valid UTF-8", e);
+    } catch (RuntimeException e) {
+      throw new PartitionStoppedException("the record cannot be parsed: " + e);
     }
     if (batches.stream().mapToInt(RowBatch::rowCount).sum() != rows.size()) {
       throw new IllegalArgumentException("expected one JSON object in the record");

@@ -2,6 +2,7 @@ package io.snaproll.ingest.kafka;
 
 import io.snaproll.ingest.kafka.Topics.DeleteRetention;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Stops a Debezium partition at missing offsets that may have had a delete. Kafka keeps a tombstone
  * for delete.retention.ms after it has removed the key's earlier records. That was after the first
  * read, if a row of the key was read, and after each time whose end offset has been reached. The
+ * cursor has the lowest setting since then, because raising it restores no tombstone. The
  * consumer's thread owns it.
  */
 final class TombstoneRetention {
@@ -19,7 +21,8 @@ final class TombstoneRetention {
   private static final int PROBES_PER_RETENTION = 10;
 
   /** No thread waits for it, because a partition without a leader would hold up all others. */
-  private record Probe(long timeMillis, CompletableFuture<Long> endOffset) {}
+  private record Probe(
+      long timeMillis, @Nullable Long minRetentionMillis, CompletableFuture<Long> endOffset) {}
 
   private final Supplier<Optional<DeleteRetention>> retention;
   private final Supplier<CompletableFuture<Long>> endOffset;
@@ -35,6 +38,11 @@ final class TombstoneRetention {
     this.currentTimeMillis = currentTimeMillis;
   }
 
+  /** Returns an instance for a copy of the position, which leaves this one's probe alone. */
+  TombstoneRetention createDetached() {
+    return new TombstoneRetention(retention, endOffset, currentTimeMillis);
+  }
+
   /** Raises the cursor's {@code completeMillis}, but seldom, because that is a commit. */
   void recordProgress(KafkaPosition position) {
     DebeziumState state = position.getDebezium();
@@ -45,10 +53,31 @@ final class TombstoneRetention {
             .map(
                 value -> Math.min(value.millis() / PROBES_PER_RETENTION, MAX_PROBE_INTERVAL_MILLIS))
             .orElse(MAX_PROBE_INTERVAL_MILLIS);
-    if (probe == null && nowMillis - state.completeMillis > intervalMillis) {
-      probe = new Probe(nowMillis, endOffset.get());
+    Long retentionMillis = findKnownRetentionMillis();
+    state.minRetentionMillis = findMinimum(state.minRetentionMillis, retentionMillis);
+    if (probe != null) {
+      probe =
+          new Probe(
+              probe.timeMillis,
+              findMinimum(probe.minRetentionMillis, retentionMillis),
+              probe.endOffset);
+    } else if (nowMillis - state.completeMillis > intervalMillis
+        || !Objects.equals(state.minRetentionMillis, retentionMillis)) {
+      probe = new Probe(nowMillis, retentionMillis, endOffset.get());
     }
     applyProbe(position);
+  }
+
+  private @Nullable Long findKnownRetentionMillis() {
+    return retention
+        .get()
+        .filter(value -> !value.assumed())
+        .map(DeleteRetention::millis)
+        .orElse(null);
+  }
+
+  private static @Nullable Long findMinimum(@Nullable Long first, @Nullable Long second) {
+    return first == null || (second != null && second < first) ? second : first;
   }
 
   private void applyProbe(KafkaPosition position) {
@@ -60,6 +89,7 @@ final class TombstoneRetention {
     } else if (probe.endOffset.resultNow() <= position.offset) {
       DebeziumState state = position.getDebezium();
       state.completeMillis = Math.max(state.completeMillis, probe.timeMillis);
+      state.minRetentionMillis = probe.minRetentionMillis;
       probe = null;
     }
   }
@@ -67,6 +97,7 @@ final class TombstoneRetention {
   /** Records that the table needs no delete from before now. */
   void restart(DebeziumState state) {
     state.completeMillis = currentTimeMillis.getAsLong();
+    state.minRetentionMillis = findKnownRetentionMillis();
     state.mayLackDeletes = false;
   }
 
@@ -78,12 +109,12 @@ final class TombstoneRetention {
     }
     applyProbe(position);
     long ageMillis = currentTimeMillis.getAsLong() - state.completeMillis;
-    Optional<DeleteRetention> exceeded =
-        retention.get().filter(value -> ageMillis > value.millis());
-    if (exceeded.isEmpty() && !state.mayLackDeletes) {
+    Long retentionMillis = findMinimum(state.minRetentionMillis, findKnownRetentionMillis());
+    state.mayLackDeletes |= retentionMillis != null && ageMillis > retentionMillis;
+    if (!state.mayLackDeletes
+        && retention.get().filter(value -> ageMillis > value.millis()).isEmpty()) {
       return;
     }
-    state.mayLackDeletes |= !exceeded.orElse(new DeleteRetention(0, false)).assumed();
     throw new PartitionStoppedException(
         ("offset %d is missing, and may be older than the topic's delete.retention.ms, so"
                 + " compaction may have removed deletes. A skip continues; delete the rows that"

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
@@ -35,7 +36,11 @@ final class DeadLettersTest {
             timeoutMillis);
     try (DeadLetters deadLetters = new DeadLetters(properties, "dead", new KafkaStatistics())) {
       return catchThrowable(
-          () -> deadLetters.send(new ConsumerRecord<>("topic", 0, 0, null, null), "invalid"));
+          () ->
+              deadLetters.send(
+                  new DeadLetters.Letter(
+                      new ConsumerRecord<>("topic", 0, 0, null, null), "invalid"),
+                  List::of));
     }
   }
 }

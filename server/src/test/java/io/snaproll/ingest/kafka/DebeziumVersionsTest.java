@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A stored version never beats a newer record without a stop. */
@@ -228,6 +229,39 @@ final class DebeziumVersionsTest extends DebeziumFixture {
     deleteRetention = null;
     assertStopAndSkip("delete.retention.ms", () -> readChange("c", 4, 40));
     assertRows("1=10 2=20 3=30 4=40");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void gapStopsIfRetentionWasRaisedOrCompactionEndedWhileItWasUnread(boolean isCompacted) {
+    deleteRetention = new DeleteRetention(1_000, false);
+    readChange("c", 1, 10);
+    nowMillis += 5_000;
+    deleteRetention = isCompacted ? new DeleteRetention(60_000, false) : null;
+    gapOffsetCount = 1;
+
+    assertStopAndSkip("delete.retention.ms", () -> readChange("c", 2, 20));
+  }
+
+  @Test
+  void raisedRetentionCountsOnceThePartitionsEndIsReached() {
+    deleteRetention = new DeleteRetention(1_000, false);
+    readChange("c", 1, 10);
+    deleteRetention = new DeleteRetention(60_000, false);
+    openReader(0);
+    nowMillis += 5_000;
+    gapOffsetCount = 1;
+
+    readChange("c", 2, 20);
+    assertRows("1=10 2=20");
+  }
+
+  @Test
+  void skipsARecordWhoseNumberExceedsEveryDecimal() {
+    assertStopAndSkip(
+        "1e99999999999", () -> readRecord(1, "{'op':'c','after':{'id':1,'cents':1e99999999999}}"));
+    readChange("c", 2, 20);
+    assertRows("2=20");
   }
 
   @Test

@@ -94,6 +94,21 @@ final class PartitionReaderTest {
   }
 
   @Test
+  void cursorWithoutAHashTakesThatOfTheRecordBeforeIt() {
+    PartitionReader reader = createReader(false);
+    reader.getPosition().offset = 5;
+    reader.getPosition().startOffset = null;
+    assertThat(reader.findFetchStart().offset()).isEqualTo(4);
+
+    for (String value : List.of("original", "restored")) {
+      ConsumerRecord<byte[], byte[]> record =
+          new ConsumerRecord<>("topic", 0, 4, null, encode(value));
+      assertThat(reader.verifyFetch(List.of(record), 5, () -> 0))
+          .isEqualTo(value.equals("original"));
+    }
+  }
+
+  @Test
   void validatesEachRecordByItself() {
     String row = "{\"v\":1,\"id\":1,\"price\":1}";
     for (List<String> values :

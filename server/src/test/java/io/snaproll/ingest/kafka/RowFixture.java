@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Reads records that are rows of a table {@code t}. */
 final class RowFixture {
@@ -35,25 +36,29 @@ final class RowFixture {
     return SchemaDefinition.capture(schema, "ALTER TABLE t " + change).compileChange(schema);
   }
 
-  /** Repeats the read while a schema is on its way, as a stopped partition does. */
-  static List<RowBatch> readRecord(
-      RowDecoder decoder, ValueFormat format, Schema schema, byte[] value) {
+  static PartitionReader createReader(
+      RowDecoder decoder, ValueFormat format, Schema schema, @Nullable DeadLetters deadLetters) {
     KafkaSettings.Source source =
         new KafkaSettings.Source(
             "t",
             KafkaSettings.Format.JSON,
             new ParseOptions(format, decoder.skipsUnknownFields()),
             decoder);
-    PartitionReader reader =
-        new PartitionReader(
-            "cursor",
-            source,
-            new VersionRules("topic", new Topics.Topic("id", 1), source, Map::of),
-            new TombstoneRetention(Optional::empty, CompletableFuture::new, () -> 0),
-            () -> schema,
-            null,
-            null,
-            KafkaPosition.createInitial("id", 0));
+    return new PartitionReader(
+        "cursor",
+        source,
+        new VersionRules("topic", new Topics.Topic("id", 1), source, Map::of),
+        new TombstoneRetention(Optional::empty, CompletableFuture::new, () -> 0),
+        () -> schema,
+        deadLetters,
+        null,
+        KafkaPosition.createInitial("id", 0));
+  }
+
+  /** Repeats the read while a schema is on its way, as a stopped partition does. */
+  static List<RowBatch> readRecord(
+      RowDecoder decoder, ValueFormat format, Schema schema, byte[] value) {
+    PartitionReader reader = createReader(decoder, format, schema, null);
     List<RowBatch> batches = new ArrayList<>();
     while (true) {
       try {
