@@ -86,7 +86,7 @@ public final class Cluster {
             lake.smallFileCache(),
             self,
             () -> state().getMembership());
-    proposer = new Proposer(environment, transport, follower, peers, logExecutor);
+    proposer = new Proposer(environment, transport, follower, peers, lake.catalog(), logExecutor);
     sequencer =
         new Sequencer(
             environment,

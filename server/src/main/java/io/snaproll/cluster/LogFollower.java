@@ -214,6 +214,13 @@ public final class LogFollower {
     return sync.result();
   }
 
+  /** Completes once the state includes a committed snapshot, or fails as {@link #confirmState}. */
+  public CompletableFuture<Void> awaitSnapshot(long snapshotId) {
+    return state.getLatest().id() >= snapshotId
+        ? CompletableFuture.completedFuture(null)
+        : confirmState();
+  }
+
   private void expireTimedSyncs(long nowMillis) {
     boolean isHanging = isPollHanging(EARLY_SYNC_TIMEOUT_MILLIS);
     timedSyncs.removeIf(

@@ -3,7 +3,6 @@ package io.snaproll.cluster;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.CommitTimes;
-import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.LakeState;
@@ -17,11 +16,9 @@ import io.snaproll.runtime.FailureLog;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Sequencer {
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
-  private static final int MAX_QUEUED_PROPOSAL_COUNT = 10_000;
   private static final int ENTRY_HEAP_DIVISOR = 32;
 
   /** A merge node, whose heap may be smaller, keeps about 32 bytes for each row of an entry. */
@@ -65,7 +61,7 @@ final class Sequencer {
   private final PipelineProgress progress;
   private final Executor logExecutor;
   private final Executor writeExecutor;
-  private final Map<Long, Proposal> queuedById = new LinkedHashMap<>();
+  private final ProposalQueue queue;
   private final PeriodicProposers periodicProposers = new PeriodicProposers();
   private long newestProposerSnapshotId;
   private boolean writing;
@@ -109,22 +105,35 @@ final class Sequencer {
             peers.getOpenTransactions());
     progress = new PipelineProgress(lake, follower::getState, peers);
     writeExecutor = environment.createExecutor("log-write", 1);
+    queue =
+        new ProposalQueue(
+            condition ->
+                condition.holdsIn(follower.getState(), lake.catalog().getVersions().history()),
+            delayMillis -> environment.schedule(delayMillis + 1, logExecutor, this::appendQueued));
     transport.register(
         Proposer.Propose.class,
         logExecutor,
-        (sender, message) -> {
-          long delayMillis =
-              periodicProposers.recordProposal(
-                  sender.nodeId(),
-                  message.intervalMillis(),
-                  queuedById.isEmpty(),
-                  environment.monotonicMillis());
-          if (delayMillis > 0) {
-            environment.schedule(delayMillis, logExecutor, this::appendQueued);
-          }
-          newestProposerSnapshotId = Math.max(newestProposerSnapshotId, message.snapshotId());
-          enqueue(message.proposal());
-        });
+        (sender, request) -> acceptRequest(sender, request, null));
+    transport.register(
+        Proposer.ProposeConditionally.class,
+        logExecutor,
+        (sender, message) -> acceptRequest(sender, message.request(), message.precondition()));
+  }
+
+  private void acceptRequest(
+      Member sender, Proposer.Propose request, Proposer.@Nullable Precondition precondition) {
+    long delayMillis =
+        periodicProposers.recordProposal(
+            sender.nodeId(),
+            request.intervalMillis(),
+            queue.isEmpty(),
+            environment.monotonicMillis());
+    if (delayMillis > 0) {
+      environment.schedule(delayMillis, logExecutor, this::appendQueued);
+    }
+    newestProposerSnapshotId = Math.max(newestProposerSnapshotId, request.snapshotId());
+    queue.addProposal(request.proposal(), precondition);
+    appendQueued();
   }
 
   void start() {
@@ -154,7 +163,8 @@ final class Sequencer {
   /** Queues a decision of the leader, which is dropped if this node turns out not to lead. */
   void proposeAsLeader(Command command) {
     periodicProposers.cancelWait();
-    enqueue(createProposal(command));
+    queue.addProposal(createProposal(command), null);
+    appendQueued();
   }
 
   /** Appends an empty entry if {@code required}, or if an expiry, a correction or a tag is due. */
@@ -172,44 +182,21 @@ final class Sequencer {
     }
   }
 
-  private void enqueue(Proposal proposal) {
-    if (queuedById.size() < MAX_QUEUED_PROPOSAL_COUNT) {
-      queuedById.put(proposal.id(), proposal);
-      appendQueued();
-    }
-  }
-
   private void appendQueued() {
-    if (writing
-        || queuedById.isEmpty()
-        || periodicProposers.shouldWait(environment.monotonicMillis())) {
+    if (writing || queue.isEmpty() || periodicProposers.shouldWait(environment.monotonicMillis())) {
       return;
     }
     if (isLeader()) {
-      append(takeQueued());
-    } else if (follower.getState().getLatest().id() >= newestProposerSnapshotId) {
-      queuedById.clear();
-    }
-  }
-
-  /** The merge holds a snapshot's rows together, so large commits get an entry each. */
-  private List<Proposal> takeQueued() {
-    List<Proposal> proposals = new ArrayList<>();
-    long entryBytes = 0;
-    for (Iterator<Proposal> queued = queuedById.values().iterator();
-        queued.hasNext();
-        queued.remove()) {
-      Proposal proposal = queued.next();
-      if (proposal.command() instanceof Command.CommitEvents commit) {
-        entryBytes += commit.files().stream().mapToLong(EventFile::estimateDecodedBytes).sum();
-        if (entryBytes > Math.min(MAX_ENTRY_BYTES, environment.heapBytes() / ENTRY_HEAP_DIVISOR)
-            && !proposals.isEmpty()) {
-          break;
-        }
+      List<Proposal> proposals =
+          queue.takeProposals(
+              Math.min(MAX_ENTRY_BYTES, environment.heapBytes() / ENTRY_HEAP_DIVISOR),
+              environment.monotonicMillis());
+      if (!proposals.isEmpty()) {
+        append(proposals);
       }
-      proposals.add(proposal);
+    } else if (follower.getState().getLatest().id() >= newestProposerSnapshotId) {
+      queue.clear();
     }
-    return proposals;
   }
 
   private void append(List<Proposal> requested) {

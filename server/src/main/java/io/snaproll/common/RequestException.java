@@ -9,10 +9,16 @@ public final class RequestException extends RuntimeException {
   private static final int MAX_DETAIL_LENGTH = 16_000;
 
   private final ErrorCode code;
+  private final boolean isOutcomeUnknown;
 
   public RequestException(ErrorCode code, String detail) {
+    this(code, detail, false);
+  }
+
+  private RequestException(ErrorCode code, String detail, boolean isOutcomeUnknown) {
     super(truncateDetail(detail), null, false, false);
     this.code = code;
+    this.isOutcomeUnknown = isOutcomeUnknown;
   }
 
   public static RequestException invalid(String detail) {
@@ -31,6 +37,11 @@ public final class RequestException extends RuntimeException {
     return new RequestException(ErrorCode.UNAVAILABLE, detail);
   }
 
+  /** For a request that may have taken effect, or may do so later. */
+  public static RequestException unknownOutcome(String detail) {
+    return new RequestException(ErrorCode.UNAVAILABLE, "the outcome is unknown: " + detail, true);
+  }
+
   /** Returns the refusal in {@code failure}; any other exception is a defect, and is logged. */
   public static RequestException from(Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
@@ -43,6 +54,10 @@ public final class RequestException extends RuntimeException {
 
   public ErrorCode code() {
     return code;
+  }
+
+  public boolean isOutcomeUnknown() {
+    return isOutcomeUnknown;
   }
 
   public String detail() {

@@ -4,6 +4,7 @@ import io.snaproll.cluster.LogFollower;
 import io.snaproll.cluster.Proposer;
 import io.snaproll.cluster.SmallFileExchange;
 import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Command.KeyedRequest;
 import io.snaproll.lake.EventFile;
@@ -31,6 +32,70 @@ import java.util.function.Consumer;
  */
 final class GroupWriter {
   private static final int THREAD_COUNT = 16;
+  private static final long COMPARED_COMMIT_TIMEOUT_MILLIS = 10_000;
+  private static final long FIRST_RESERVATION_MILLIS = 500;
+  private static final long MAX_RESERVATION_MILLIS = 2_000;
+
+  /**
+   * The attempts of a request with {@link ComparedRows}. After each one whose condition has failed,
+   * the comparison is updated, and the file is written again if other rows are selected.
+   */
+  private final class ComparedCommit {
+    private final IngestRequest request;
+    private final ComparedRows compared;
+    private final Consumer<Outcome> callback;
+    private final long ownerId = environment.nextRandomLong();
+    private final long baseSnapshotId = log.getState().getLatest().id();
+    private final long deadlineMillis =
+        environment.monotonicMillis() + COMPARED_COMMIT_TIMEOUT_MILLIS;
+    private long reservationMillis = FIRST_RESERVATION_MILLIS;
+
+    ComparedCommit(IngestRequest request, ComparedRows compared, Consumer<Outcome> callback) {
+      this.request = request;
+      this.compared = compared;
+      this.callback = callback;
+    }
+
+    void writeRows() {
+      List<IngestRequest> requests = List.of(request.withBatches(List.of(compared.getRows())));
+      writeFiles(requests, baseSnapshotId, callback, this::proposeCommand);
+    }
+
+    private void proposeCommand(Command command) {
+      proposer.proposeConditionally(
+          baseSnapshotId,
+          command,
+          new Proposer.Precondition(compared.getCondition(), ownerId, reservationMillis),
+          outcome -> {
+            if (outcome.equals(Proposer.CONDITION_FAILED)
+                && environment.monotonicMillis() < deadlineMillis) {
+              executor.execute(() -> compareAgain(command));
+            } else {
+              callback.accept(outcome);
+            }
+          });
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void compareAgain(Command command) {
+      RowBatch writtenRows = compared.getRows();
+      reservationMillis = Math.min(2 * reservationMillis, MAX_RESERVATION_MILLIS);
+      var _ =
+          compared
+              .updateComparison()
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure != null) {
+                      RequestException refusal = RequestException.from(failure);
+                      callback.accept(new Outcome.Refused(refusal.code(), refusal.detail()));
+                    } else if (compared.getRows() == writtenRows) {
+                      proposeCommand(command);
+                    } else {
+                      writeRows();
+                    }
+                  });
+    }
+  }
 
   private final Environment environment;
   private final Lake lake;
@@ -61,13 +126,31 @@ final class GroupWriter {
    * starts at the end of a {@link CommitInterval}.
    */
   void commit(List<IngestRequest> requests, long intervalMillis, Consumer<Outcome> callback) {
+    ComparedRows compared = requests.getFirst().compared();
+    if (compared != null) {
+      new ComparedCommit(requests.getFirst(), compared, callback).writeRows();
+      return;
+    }
     long baseSnapshotId = log.getState().getLatest().id();
+    writeFiles(
+        requests,
+        baseSnapshotId,
+        callback,
+        command -> proposer.propose(baseSnapshotId, command, intervalMillis, callback));
+  }
+
+  /** Calls one of the two consumers, once. */
+  private void writeFiles(
+      List<IngestRequest> requests,
+      long baseSnapshotId,
+      Consumer<Outcome> refusalConsumer,
+      Consumer<Command> commandConsumer) {
     List<List<RequestBatch>> batchesByTable = groupByTable(requests);
     EventFile[] files = new EventFile[batchesByTable.size()];
     Runnable proposal =
         () -> {
           if (Arrays.asList(files).contains(null)) {
-            callback.accept(
+            refusalConsumer.accept(
                 new Outcome.Refused(ErrorCode.UNAVAILABLE, "cannot write to the lake; retry"));
           } else {
             Command command =
@@ -78,7 +161,7 @@ final class GroupWriter {
                     requests.getFirst().cursorUpdates(),
                     findOldestSchemaVersion(batchesByTable),
                     requests.getFirst().source());
-            proposer.propose(baseSnapshotId, command, intervalMillis, callback);
+            commandConsumer.accept(command);
           }
         };
     if (files.length == 0) {

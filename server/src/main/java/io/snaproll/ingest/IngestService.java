@@ -131,17 +131,22 @@ public final class IngestService {
    */
   public CompletableFuture<Long> submit(
       List<RowBatch> batches, @Nullable String idempotencyKey, long bodyDigest) {
-    return admit(batches, idempotencyKey, bodyDigest, List.of(), null);
+    return admit(batches, idempotencyKey, bodyDigest, List.of(), null, null);
   }
 
   /** Commits {@code batches} and moves the cursors in one step, or fails with CONFLICT. */
   public CompletableFuture<Long> submit(List<RowBatch> batches, List<CursorUpdate> cursorUpdates) {
-    return admit(batches, null, 0, cursorUpdates, null);
+    return admit(batches, null, 0, cursorUpdates, null, null);
+  }
+
+  /** Like the above, in a snapshot before which the comparison of {@code rows} holds. */
+  public CompletableFuture<Long> submit(ComparedRows rows, List<CursorUpdate> cursorUpdates) {
+    return admit(List.of(rows.getRows()), null, 0, cursorUpdates, null, rows);
   }
 
   /** Commits rows of a source's tables, which accept no other, or fails with CONFLICT. */
   public CompletableFuture<Long> submit(List<RowBatch> batches, SourceCommit source) {
-    return admit(batches, null, 0, List.of(), source);
+    return admit(batches, null, 0, List.of(), source, null);
   }
 
   private CompletableFuture<Long> admit(
@@ -149,7 +154,8 @@ public final class IngestService {
       @Nullable String idempotencyKey,
       long bodyDigest,
       List<CursorUpdate> cursorUpdates,
-      @Nullable SourceCommit source) {
+      @Nullable SourceCommit source,
+      @Nullable ComparedRows compared) {
     for (RowBatch batch : source == null ? batches : List.<RowBatch>of()) {
       String refusal = log.getState().getSources().findWriteRefusal(batch.table());
       if (refusal != null) {
@@ -168,6 +174,7 @@ public final class IngestService {
             bodyDigest,
             cursorUpdates,
             source,
+            compared,
             batches.stream().mapToLong(RowBatch::rowCount).sum(),
             batches.stream().mapToLong(RowBatch::estimateSizeBytes).sum() + overheadBytes,
             environment.monotonicMillis(),

@@ -3,6 +3,7 @@ package io.snaproll.lake;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.snaproll.schema.Schema;
+import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The versions of a lake's schema that this process has read from the log. A state publishes a
@@ -40,6 +42,24 @@ public final class SchemaCatalog {
 
     public Schema findSchema(long snapshotId) {
       return schemas.get(history.findVersion(snapshotId));
+    }
+
+    /**
+     * Resolves the name of {@code table} at a snapshot that this node has applied. Returns null
+     * unless it is the same table there, and rows that were parsed for it have the same meaning.
+     */
+    public @Nullable Table findUnchangedTable(Table table, long snapshotId) {
+      return findSchema(snapshotId)
+          .findTable(table.name())
+          .filter(found -> found.id() == table.id())
+          .filter(found -> found.getFenceVersion() == table.getFenceVersion())
+          .orElse(null);
+    }
+
+    /** Returns the first snapshot for which {@link #findUnchangedTable} finds {@code table}. */
+    public long getFirstSnapshotId(Table table) {
+      return history.getFirstSnapshotId(
+          Math.max(table.getCreateVersion(), table.getFenceVersion()));
     }
 
     /** Like {@link #findSchema}, without the current rows that an erasure has discarded. */

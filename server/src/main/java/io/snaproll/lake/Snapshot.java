@@ -28,6 +28,10 @@ public record Snapshot(
     this(id, commitTimeMillis, logTimeMillis, totalRowCount, files, null);
   }
 
+  public int countFiles(int tableId) {
+    return (int) files.stream().filter(file -> file.file().tableId() == tableId).count();
+  }
+
   /** A file whose rows count, except those of requests that repeated an idempotency key. */
   public record CommittedFile(EventFile file, List<Integer> rejectedRequestIndexes) {}
 }

@@ -1,5 +1,6 @@
 package io.snaproll.merge;
 
+import io.snaproll.common.ByteWriter;
 import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.schema.RowBatch;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
@@ -10,6 +11,10 @@ import java.util.List;
 
 /** The encoded keys of a batch, indexed in the order of their first rows. Immutable. */
 public final class DistinctKeys {
+  public interface MatchConsumer {
+    void accept(int rowIndex, int keyIndex);
+  }
+
   private final int tableId;
   private final List<byte[]> keys = new ArrayList<>();
   private final long[] hashes;
@@ -45,6 +50,26 @@ public final class DistinctKeys {
     }
   }
 
+  /** Reports each row that has one of these keys, in row order. */
+  public void forEachMatch(RowBatch rows, MatchConsumer consumer) {
+    if (rows.table().id() != tableId) {
+      return;
+    }
+    KeyEncoder encoder = new KeyEncoder(rows.table());
+    for (int i = 0; i < rows.rowCount(); i++) {
+      ByteWriter key = encoder.encode(rows, i);
+      long candidate = KeyBatch.computeHash(key.array(), 0, key.size());
+      for (int keyIndex = indexesByHash.get(candidate);
+          keyIndex >= 0;
+          keyIndex = indexesByHash.get(++candidate)) {
+        if (Arrays.equals(key.toByteArray(), keys.get(keyIndex))) {
+          consumer.accept(i, keyIndex);
+          break;
+        }
+      }
+    }
+  }
+
   /** Returns false only if no key is also one of {@code other}. */
   public boolean mayOverlap(DistinctKeys other) {
     for (int i = 0; i < keys.size(); i++) {
@@ -63,7 +88,7 @@ public final class DistinctKeys {
     return keyIndexesByRow[rowIndex];
   }
 
-  int getTableId() {
+  public int getTableId() {
     return tableId;
   }
 

@@ -12,6 +12,11 @@ import io.snaproll.schema.Table;
  *     keeps its digest when a column is added; nor do dropped columns.
  */
 public record RowVersion(long version, boolean deleted, long digest) {
+  /** Returns whether this event wins over an {@code earlier} one of the same key. */
+  public boolean replaces(RowVersion earlier) {
+    return version == earlier.version ? !earlier.deleted : version > earlier.version;
+  }
+
   public static RowVersion of(RowBatch rows, int rowIndex) {
     Table table = rows.table();
     long version = rows.getLong(table.versionColumnIndex(), rowIndex);

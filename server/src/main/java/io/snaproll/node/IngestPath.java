@@ -125,7 +125,7 @@ public final class IngestPath {
         node.getCluster(),
         chunk.listConditions(),
         node.getLoads()
-            .loadChunk(chunk, (batches, updates) -> node.getIngest().submit(batches, updates)));
+            .loadChunk(chunk, (rows, updates) -> node.getIngest().submit(rows, updates)));
   }
 
   private static <T> CompletableFuture<T> confirmPositionRefusal(

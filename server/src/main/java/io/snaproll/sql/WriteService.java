@@ -77,10 +77,18 @@ final class WriteService {
   CompletableFuture<WritePath.SchemaChange> changeSchema(
       Caller caller, List<PendingWrites.Write> writes) {
     return path.changeSchema(
-        caller,
-        writes.stream()
-            .map(write -> ((PendingWrites.Definition) write).ddl())
-            .collect(joining(";\n", "", ";")));
+            caller,
+            writes.stream()
+                .map(write -> ((PendingWrites.Definition) write).ddl())
+                .collect(joining(";\n", "", ";")))
+        .exceptionallyCompose(
+            failure -> {
+              RequestException refusal = RequestException.from(failure);
+              return failedFuture(
+                  refusal.isOutcomeUnknown()
+                      ? SqlState.COMPLETION_UNKNOWN.createError(refusal.detail())
+                      : refusal);
+            });
   }
 
   /**

@@ -1,13 +1,16 @@
 package io.snaproll.api.http;
 
+import com.google.common.primitives.Longs;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.snaproll.cluster.LogFollower;
+import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.SourceGap;
 import io.snaproll.lake.SourceState;
 import io.snaproll.merge.RowLookups;
 import io.snaproll.merge.RowLookups.FoundRow;
+import io.snaproll.query.coordinate.SchemaRetry;
 import io.snaproll.query.coordinate.SnapshotSelector;
 import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.runtime.WorkLimits;
@@ -84,23 +87,29 @@ final class RowEndpoint {
         .thenCompose(row -> respondOrRefresh(key, options, row, limits));
   }
 
-  /** The replica may be ahead of this which must know the sources' gaps at its snapshot. */
+  /**
+   * The replica may be ahead of this node, which must know the schema and the sources' gaps at its
+   * snapshot. {@link SchemaRetry} repeats a request whose table has changed by then.
+   */
   private CompletableFuture<FoundRow> lookUpCompleteRow(RowBatch key, long minSnapshotId) {
-    SourceState source = log.getState().getSources().findWriter(key.table().id());
+    Table table = key.table();
+    SourceState source = log.getState().getSources().findWriter(table.id());
     long copyId = source == null ? 0 : source.progress().copySnapshotId();
+    long firstId = lake.catalog().getVersions().getFirstSnapshotId(table);
     return lookups
-        .lookUpRow(key, Math.max(minSnapshotId, copyId))
-        .thenCompose(
-            row ->
-                source != null && row.snapshotId() > log.getState().getLatest().id()
-                    ? log.syncOrFail().thenApply(_ -> row)
-                    : CompletableFuture.completedFuture(row))
+        .lookUpRow(key, Longs.max(minSnapshotId, copyId, firstId))
+        .thenCompose(row -> log.awaitSnapshot(row.snapshotId()).thenApply(_ -> row))
         .thenApply(
             row -> {
+              if (lake.catalog().getVersions().findUnchangedTable(table, row.snapshotId())
+                  == null) {
+                throw new RequestException(
+                    ErrorCode.NOT_FOUND, "table %s was altered or dropped".formatted(table));
+              }
               SourceGap gap =
-                  log.getState().getSources().findTableGap(key.table().id(), row.snapshotId());
+                  log.getState().getSources().findTableGap(table.id(), row.snapshotId());
               if (gap != null) {
-                throw RequestException.unavailable(gap.describeRefusal("table=" + key.table()));
+                throw RequestException.unavailable(gap.describeRefusal("table=" + table));
               }
               return row;
             });
@@ -151,10 +160,6 @@ final class RowEndpoint {
     long stalenessMillis = selector.checkStaleness(options, row.snapshotId());
     Table table = schema.tables().get(tableId);
     List<Column> columns = table.columns();
-    if (row.values().size() > columns.size()) {
-      throw RequestException.unavailable(
-          "this node lacks the schema of snapshot " + row.snapshotId());
-    }
     List<@Nullable Object> values = new ArrayList<>();
     long textLength = 0;
     for (int index :

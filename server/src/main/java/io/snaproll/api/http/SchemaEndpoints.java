@@ -238,8 +238,10 @@ final class SchemaEndpoints {
               case Outcome.Refused(ErrorCode code, String detail) ->
                   throw new RequestException(code, detail);
               case Outcome.Unknown(String detail) ->
-                  throw RequestException.unavailable(
-                      "the outcome is unknown: " + detail + "; send the same request again");
+                  throw RequestException.unknownOutcome(
+                      ("%s. POST /v1/schema with the same ddl and base_version=%d applies the"
+                              + " change at most once; a repeated SQL statement may apply it twice")
+                          .formatted(detail, baseVersion));
               default -> warnings;
             },
         executor);

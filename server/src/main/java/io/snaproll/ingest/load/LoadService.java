@@ -1,11 +1,14 @@
 package io.snaproll.ingest.load;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import io.snaproll.cluster.BucketOwners;
 import io.snaproll.cluster.LogFollower;
 import io.snaproll.cluster.Peers;
 import io.snaproll.cluster.Transport;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.ingest.ComparedRows;
 import io.snaproll.lake.CursorUpdate;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
@@ -13,12 +16,12 @@ import io.snaproll.lake.Outcome;
 import io.snaproll.merge.DistinctKeys;
 import io.snaproll.merge.VersionLookups;
 import io.snaproll.runtime.Environment;
-import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -35,12 +38,13 @@ import org.jspecify.annotations.Nullable;
  * looked up <em>early</em> if this node is committing the chunks before it, and they have none of
  * its keys. That result is used only if all of those commits succeed.
  *
- * <p>A comparison may be delayed for any time before its commit, as on a paused node. So each table
- * has a <em>fence</em>: a cursor that the first chunk of any load moves, and that every commit
- * expects where it was before the comparison. A chunk that finds the fence moved is compared again,
- * unless its sender has named the fence. A sender that replaces rows must do so, because a new
- * comparison would write them too. So a late chunk of an abandoned load cannot revert a correction
- * of what its rerun has loaded.
+ * <p>The rows commit on the condition that neither the table nor the schema has changed since the
+ * comparison. Otherwise the {@link ChunkComparison} advances, and the commit is tried again.
+ *
+ * <p>A new comparison does not stop a late chunk of an abandoned load that replaces rows. So each
+ * table has a <em>fence</em>: a cursor that the first chunk of any load moves, and that every
+ * commit expects where it was before the comparison. A chunk that finds the fence moved is compared
+ * again, unless its sender has named the fence, as a sender that replaces rows must.
  *
  * <p>Any thread may call. The work is done on one thread, which never blocks.
  */
@@ -48,10 +52,11 @@ public final class LoadService {
   private static final long POSITION_TIMEOUT_MILLIS = 3_000;
   private static final long POLL_INTERVAL_MILLIS = 2;
   private static final int MAX_PREDECESSOR_COUNT = 4;
+  private static final int READ_THREAD_COUNT = 8;
 
   /** Commits rows and moves cursors in one step, or fails with CONFLICT. */
   public interface Committer {
-    CompletableFuture<Long> commitRows(List<RowBatch> batches, List<CursorUpdate> cursorUpdates);
+    CompletableFuture<Long> commitRows(ComparedRows rows, List<CursorUpdate> cursorUpdates);
   }
 
   public record Commit(long snapshotId, LoadCounts counts) {}
@@ -83,8 +88,10 @@ public final class LoadService {
   }
 
   private final Environment environment;
+  private final Lake lake;
   private final LogFollower log;
   private final Executor executor;
+  private final Executor readExecutor;
   private final VersionLookups lookups;
 
   /**
@@ -101,20 +108,24 @@ public final class LoadService {
       Peers peers,
       BucketOwners bucketOwners) {
     this.environment = environment;
+    this.lake = lake;
     this.log = log;
+    readExecutor = environment.createExecutor("load-read", READ_THREAD_COUNT);
     executor = environment.createExecutor("load", 1);
     lookups = new VersionLookups(environment, lake, log, transport, peers, bucketOwners, executor);
   }
 
   /**
-   * Fails with CONFLICT if the chunk's cursors were not at their expected positions in time, and as
-   * {@link RowComparison#compareRows} does.
+   * Fails with CONFLICT if the chunk's cursors were not at their expected positions in time, with
+   * UNAVAILABLE if its table has changed since it was parsed, and as {@link
+   * RowComparison#compareRows} does.
    */
   public CompletableFuture<Commit> loadChunk(LoadChunk chunk, Committer committer) {
     long deadlineMillis = environment.monotonicMillis() + POSITION_TIMEOUT_MILLIS;
     return log.syncOrFail()
         .thenComposeAsync(
             _ -> {
+              ChunkComparison.checkTable(lake, chunk, log.getState().getLatest().id());
               Request request = new Request(chunk, committer, deadlineMillis);
               startAtPosition(request);
               return request.result;
@@ -173,11 +184,22 @@ public final class LoadService {
       Request request, LakeState state, CursorUpdate fence, List<Attempt> predecessors) {
     CursorUpdate update = request.chunk.cursorUpdate();
     // The snapshot is read after the cursors, so it includes the commits that moved them.
+    long snapshotId = state.getLatest().id();
     CompletableFuture<Commit> commit =
         lookups
-            .lookUpVersions(request.keys, state.getLatest().id())
-            .thenCombine(awaitSuccess(predecessors), (stored, _) -> stored)
-            .thenApply(stored -> RowComparison.compareRows(request.chunk, request.keys, stored))
+            .lookUpVersions(request.keys, snapshotId)
+            .thenCombine(
+                awaitSuccess(predecessors),
+                (stored, _) ->
+                    new ChunkComparison(
+                        lake,
+                        log,
+                        readExecutor,
+                        request.chunk,
+                        request.keys,
+                        stored,
+                        snapshotId,
+                        listWrittenSnapshotIds(predecessors)))
             .thenCompose(comparison -> commitRows(request, comparison, List.of(fence, update)));
     Position position = new Position(update.name(), update.position());
     List<Attempt> attempts = new ArrayList<>(predecessors);
@@ -213,6 +235,14 @@ public final class LoadService {
             executor);
   }
 
+  private static Set<Long> listWrittenSnapshotIds(List<Attempt> committed) {
+    return committed.stream()
+        .map(attempt -> attempt.commit.resultNow())
+        .filter(commit -> commit.counts().writtenCount() > 0)
+        .map(Commit::snapshotId)
+        .collect(toUnmodifiableSet());
+  }
+
   private CursorUpdate createFenceUpdate(LoadChunk chunk, LakeState state) {
     String name = formatFenceName(chunk.rows().table());
     String position = state.findCursorPosition(name);
@@ -225,19 +255,34 @@ public final class LoadService {
   }
 
   private static CompletableFuture<Commit> commitRows(
-      Request request, RowComparison comparison, List<CursorUpdate> updates) {
-    return request
-        .committer
-        .commitRows(List.of(comparison.writtenRows()), updates)
-        .thenApply(snapshotId -> new Commit(snapshotId, comparison.counts()));
+      Request request, ChunkComparison comparison, List<CursorUpdate> updates) {
+    return comparison
+        .updateComparison()
+        .thenCompose(_ -> request.committer.commitRows(comparison, updates))
+        .thenApply(snapshotId -> new Commit(snapshotId, comparison.getCounts()));
   }
 
   private void finish(Request request, Commit commit, @Nullable Throwable failure) {
     if (failure == null) {
       request.result.complete(commit);
-    } else {
-      retryOrFail(request, RequestException.from(failure));
+      return;
     }
+    RequestException refusal = RequestException.from(failure);
+    if (refusal.code() != ErrorCode.UNPROCESSABLE) {
+      retryOrFail(request, refusal);
+      return;
+    }
+    // A replica that is ahead of this node may have computed its digests under a later schema.
+    var _ =
+        log.syncOrFail()
+            .thenRun(
+                () ->
+                    ChunkComparison.checkTable(
+                        lake, request.chunk, log.getState().getLatest().id()))
+            .whenComplete(
+                (_, change) ->
+                    request.result.completeExceptionally(
+                        change == null ? refusal : RequestException.from(change)));
   }
 
   private void retryOrFail(Request request, RequestException refusal) {

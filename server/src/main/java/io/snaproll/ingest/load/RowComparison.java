@@ -58,15 +58,11 @@ record RowComparison(RowBatch writtenRows, LoadCounts counts) {
         new LoadCounts(writtenCount, rows.rowCount() - writtenCount - keptCount, keptCount));
   }
 
-  /** As in the merge, a delete wins between equal versions. */
   private static Result compare(RowVersion row, RowVersion current) {
-    if (row.version() != current.version()) {
-      return row.version() > current.version() ? Result.WRITE : Result.DROP;
-    }
-    if (current.deleted() || row.equals(current)) {
+    if (!row.replaces(current) || row.equals(current)) {
       return Result.DROP;
     }
-    return row.deleted() ? Result.WRITE : Result.CONFLICT;
+    return row.version() > current.version() || row.deleted() ? Result.WRITE : Result.CONFLICT;
   }
 
   private static RowBatch selectRows(RowBatch rows, BitSet rowIndexes) {
