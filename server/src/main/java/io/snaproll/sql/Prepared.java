@@ -20,6 +20,9 @@ public final class Prepared {
   /** A {@link QueryTemplate}, and the values of a query's literals. */
   record Instance(Prepared template, List<@Nullable Object> parameters) {}
 
+  /** What a caller has passed to {@link SqlService#prepare}. */
+  record Source(String text, List<ParameterType> declaredTypes) {}
+
   private static final Map<String, Integer> PLAN_OIDS_BY_FORMAT = Map.of("json", 114, "xml", 142);
 
   final Statement statement;
@@ -30,6 +33,9 @@ public final class Prepared {
 
   /** Is null unless a template answers the query. */
   final @Nullable Instance instance;
+
+  /** Is null unless the statement is a query that can be prepared again. */
+  final @Nullable Source source;
 
   private final List<ParameterType> parameterTypes;
   private final List<ResultColumn> columns;
@@ -48,6 +54,7 @@ public final class Prepared {
             : statement;
     this.plan = plan;
     instance = null;
+    source = null;
     this.columns = columns;
     schema = catalog.schema();
     parameterTypes =
@@ -69,6 +76,7 @@ public final class Prepared {
   Prepared(Instance instance) {
     Prepared template = instance.template;
     this.instance = instance;
+    source = null;
     statement = template.statement;
     schema = template.schema;
     plan = null;
@@ -78,6 +86,17 @@ public final class Prepared {
         template.sizeBytes
             + SqlMemory.estimateDecodedBytes(
                 instance.parameters.stream().mapToInt(Prepared::countBytes).sum());
+  }
+
+  Prepared(Prepared query, Source source) {
+    this.source = source;
+    statement = query.statement;
+    schema = query.schema;
+    plan = query.plan;
+    instance = query.instance;
+    parameterTypes = query.parameterTypes;
+    columns = query.columns;
+    sizeBytes = query.sizeBytes + (long) Character.BYTES * source.text().length();
   }
 
   /** Returns null for a query that the engine must answer or refuse. */

@@ -220,7 +220,9 @@ public final class SqlService {
   }
 
   /**
-   * Answers a SELECT.
+   * Answers a SELECT. If it fails because a view was replaced, renamed or dropped after it was
+   * prepared, it is prepared and run again, since its names mean the views of the answer's
+   * snapshot.
    *
    * @param isBinary the format of each column of {@link EncodedRows}; empty for text
    * @param timeMillis the value of {@code now()}
@@ -236,8 +238,65 @@ public final class SqlService {
       long timeMillis,
       RequestContext context,
       LongConsumer snapshotListener) {
+    CompletableFuture<Result> attempt;
+    try {
+      attempt =
+          selectOnce(
+              request, prepared, parameters, isBinary, timeMillis, context, snapshotListener);
+    } catch (SqlException | RequestException e) {
+      attempt = CompletableFuture.failedFuture(e);
+    }
+    return attempt.state() == Future.State.SUCCESS
+        ? attempt
+        : attempt.exceptionallyCompose(
+            failure ->
+                prepareAfterFailure(request, prepared, failure)
+                    .thenCompose(
+                        current ->
+                            select(
+                                request,
+                                current,
+                                parameters,
+                                isBinary,
+                                timeMillis,
+                                context,
+                                snapshotListener)));
+  }
+
+  /** Fails with {@code failure} unless a schema change may have caused it. */
+  private CompletableFuture<Prepared> prepareAfterFailure(
+      SqlRequest request, Prepared outdated, Throwable failure) {
+    SqlException error = SqlException.from(failure);
+    if (outdated.source == null
+        || !(error.mayDependOnSchema() || error.state() == SqlState.UNAVAILABLE)
+        || isCurrent(outdated, request.options())) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return prepare(request, outdated.source.text(), outdated.source.declaredTypes())
+        .thenApply(
+            statements -> {
+              Prepared current = statements.getFirst();
+              if (!current.columns().equals(outdated.columns())
+                  || !current.parameterTypes().equals(outdated.parameterTypes())) {
+                throw SqlState.UNAVAILABLE.createError(
+                    "a view has just been replaced, and the result has other columns now; send the"
+                        + " statement again");
+              }
+              return current;
+            });
+  }
+
+  private CompletableFuture<Result> selectOnce(
+      SqlRequest request,
+      Prepared prepared,
+      List<@Nullable Object> parameters,
+      boolean[] isBinary,
+      long timeMillis,
+      RequestContext context,
+      LongConsumer snapshotListener) {
     if (prepared.instance instanceof Prepared.Instance(Prepared template, var literals)) {
-      return select(request, template, literals, isBinary, timeMillis, context, snapshotListener);
+      return selectOnce(
+          request, template, literals, isBinary, timeMillis, context, snapshotListener);
     }
     Frame frame =
         new Frame(
@@ -253,7 +312,7 @@ public final class SqlService {
                 ? loadOffsets(request, context)
                     .thenComposeAsync(
                         _ ->
-                            select(
+                            selectOnce(
                                 request,
                                 prepared,
                                 decodeParameters(prepared, frame),
@@ -673,7 +732,16 @@ public final class SqlService {
         statements != null
             ? completedFuture(statements)
             : describeQuery(request, cache, key, context);
-    return new Preparation(preparation.thenApply(prepared -> cache.addStatements(key, prepared)));
+    return new Preparation(
+        preparation.thenApply(prepared -> cache.addStatements(key, addSource(prepared, key))));
+  }
+
+  private static List<Prepared> addSource(List<Prepared> statements, PlanCache.Key key) {
+    return statements.size() == 1 && statements.getFirst().statement instanceof Statement.Read
+        ? List.of(
+            new Prepared(
+                statements.getFirst(), new Prepared.Source(key.text(), key.declaredTypes())))
+        : statements;
   }
 
   /** The query's own text has the last word if its template is refused. */

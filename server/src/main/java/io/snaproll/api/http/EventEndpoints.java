@@ -38,6 +38,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.CharacterCodingException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
@@ -66,7 +67,11 @@ final class EventEndpoints {
 
   /** Only a request whose rows are compared has {@code lineNumbers}. */
   private record ParsedBody(
-      List<RowBatch> batches, LongList lineNumbers, long rowCount, long digest) {}
+      @Nullable Table table,
+      List<RowBatch> batches,
+      LongList lineNumbers,
+      long rowCount,
+      long digest) {}
 
   private final Node node;
   private final Lake lake;
@@ -108,25 +113,24 @@ final class EventEndpoints {
   }
 
   CompletableFuture<ApiResponse> postTableEvents(ApiRequest request, String tableName) {
-    Schema schema = lake.schema();
-    return ingest(request, schema, TableEndpoint.getTable(schema, tableName));
+    return ingest(request, tableName);
   }
 
   CompletableFuture<ApiResponse> postEvents(ApiRequest request) {
-    return ingest(request, lake.schema(), null);
+    return ingest(request, null);
   }
 
-  private CompletableFuture<ApiResponse> ingest(
-      ApiRequest request, Schema schema, @Nullable Table table) {
+  private CompletableFuture<ApiResponse> ingest(ApiRequest request, @Nullable String tableName) {
+    Schema schema = lake.schema();
     IngestService ingest = node.getIngest();
-    LoadHeaders.checkHeaders(request.head().headers(), table);
+    LoadHeaders.checkHeaders(request.head().headers(), tableName);
     RequestContext context = request.context().get();
     long deadlineMillis = environment.monotonicMillis() + MAX_QUEUE_MILLIS;
     return CompletableFuture.supplyAsync(
-            () -> parse(request, context, schema, table, ingest, deadlineMillis),
+            () -> parse(request, context, schema, tableName, ingest, deadlineMillis),
             task ->
                 executeAfterLakeStall(task, selectExecutor(request), ingest, MAX_LAKE_WAIT_MILLIS))
-        .thenCompose(body -> commit(request, table, body))
+        .thenCompose(body -> commit(request, body))
         .thenApply(acknowledgement -> ApiResponse.ofJson(HttpResponseStatus.OK, acknowledgement));
   }
 
@@ -157,7 +161,8 @@ final class EventEndpoints {
     return nowMillis < lakeStallEndMillis;
   }
 
-  private CompletableFuture<?> commit(ApiRequest request, @Nullable Table table, ParsedBody body) {
+  private CompletableFuture<?> commit(ApiRequest request, ParsedBody body) {
+    Table table = body.table();
     HttpHeaders headers = request.head().headers();
     Caller caller = request.caller();
     CursorUpdate update = LoadHeaders.findUpdate(headers, caller);
@@ -208,7 +213,7 @@ final class EventEndpoints {
       ApiRequest request,
       RequestContext context,
       Schema schema,
-      @Nullable Table table,
+      @Nullable String tableName,
       IngestService ingest,
       long deadlineMillis) {
     if (environment.monotonicMillis() > deadlineMillis) {
@@ -220,28 +225,48 @@ final class EventEndpoints {
     String idempotencyKey = request.head().headers().get(IDEMPOTENCY_KEY);
     Long snapshotId = RequestKeys.findKeySnapshotId(node, request.caller(), idempotencyKey);
     if (snapshotId == null) {
-      return readBody(request, request.openBody(context), parser, table, true);
+      return readBody(
+          request, request.openBody(context), parser, findTable(schema, tableName), true);
     }
+    ParsedBody body;
     try {
-      return readBody(request, request.peekBody(), parser, table, true);
+      body = readBody(request, request.peekBody(), parser, findTable(schema, tableName), true);
     } catch (RequestException refusal) {
-      // The first attempt may have met a larger heap or another schema. The log answers a retry
-      // from its key and digest, so it needs no rows.
-      Schema committedSchema = lake.catalog().getVersions().findSchema(snapshotId);
-      Table committedTable =
-          table == null ? null : committedSchema.findTable(table.name()).orElseThrow(() -> refusal);
-      ParsedBody counted =
-          readBody(
-              request,
-              request.openBody(context),
-              new EventParser(committedSchema),
-              committedTable,
-              false);
-      if (!RequestKeys.isBodyCommitted(node, request.caller(), idempotencyKey, counted.digest())) {
+      return tryReadRetry(request, context, tableName, snapshotId).orElseThrow(() -> refusal);
+    }
+    return isCommitted(request, body)
+        ? body
+        : tryReadRetry(request, context, tableName, snapshotId).orElse(body);
+  }
+
+  /**
+   * Returns the body without its rows, if its key has committed it in {@code snapshotId}: the log
+   * answers a retry from its key and digest. The first attempt may have met a larger heap or
+   * another schema. It was valid before that snapshot, whose own entry may change the schema.
+   */
+  private Optional<ParsedBody> tryReadRetry(
+      ApiRequest request, RequestContext context, @Nullable String tableName, long snapshotId) {
+    Schema schema = lake.catalog().getVersions().findSchema(snapshotId - 1);
+    InputStream content = request.openBody(context);
+    try {
+      Table table = findTable(schema, tableName);
+      return Optional.of(readBody(request, content, new EventParser(schema), table, false))
+          .filter(body -> isCommitted(request, body));
+    } catch (RequestException refusal) {
+      if (refusal.code() != ErrorCode.INVALID_REQUEST && refusal.code() != ErrorCode.NOT_FOUND) {
         throw refusal;
       }
-      return counted;
+      return Optional.empty();
     }
+  }
+
+  private boolean isCommitted(ApiRequest request, ParsedBody body) {
+    String idempotencyKey = request.head().headers().get(IDEMPOTENCY_KEY);
+    return RequestKeys.isBodyCommitted(node, request.caller(), idempotencyKey, body.digest());
+  }
+
+  private static @Nullable Table findTable(Schema schema, @Nullable String tableName) {
+    return tableName == null ? null : TableEndpoint.getTable(schema, tableName);
   }
 
   private static ParsedBody readBody(
@@ -264,7 +289,11 @@ final class EventEndpoints {
               ? batches.stream().mapToLong(RowBatch::rowCount).sum()
               : parser.countRows(body, format, table);
       return new ParsedBody(
-          batches, lineNumbers, rowCount, body.getDigest() + (table == null ? -1 : table.id()));
+          table,
+          batches,
+          lineNumbers,
+          rowCount,
+          body.getDigest() + (table == null ? -1 : table.id()));
     } catch (CharacterCodingException _) {
       throw RequestException.invalid("the body is not valid UTF-16");
     } catch (IOException e) {

@@ -7,7 +7,6 @@ import io.snaproll.ingest.load.ConflictPolicy;
 import io.snaproll.ingest.load.LoadChunk;
 import io.snaproll.lake.CursorUpdate;
 import io.snaproll.node.IngestPath;
-import io.snaproll.schema.Table;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +20,8 @@ final class LoadHeaders {
 
   private LoadHeaders() {}
 
-  /** {@code table} is null if each row names its own. */
-  static void checkHeaders(HttpHeaders headers, @Nullable Table table) {
+  /** {@code tableName} is null if each row names its own. */
+  static void checkHeaders(HttpHeaders headers, @Nullable String tableName) {
     for (String name : REMOVED_NAMES) {
       if (headers.contains(name)) {
         throw RequestException.invalid(name + " was removed; use " + ConflictPolicy.HEADER);
@@ -31,7 +30,7 @@ final class LoadHeaders {
     if (headers.contains(LOAD_ID) && headers.contains(EventEndpoints.IDEMPOTENCY_KEY)) {
       throw RequestException.invalid("a request has either Load-Id or Idempotency-Key");
     }
-    if (findPolicy(headers) != null && (table == null || !headers.contains(LOAD_ID))) {
+    if (findPolicy(headers) != null && (tableName == null || !headers.contains(LOAD_ID))) {
       throw RequestException.invalid(
           ConflictPolicy.HEADER + " needs Load-Id, and the path /v1/tables/TABLE/events");
     }

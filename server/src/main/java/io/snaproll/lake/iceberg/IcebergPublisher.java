@@ -73,7 +73,9 @@ public final class IcebergPublisher {
             writer.deleteTable();
             continue;
           }
-          int version = writer.writeVersion(publication, packs);
+          int version =
+              writer.writeVersion(
+                  publication.selectTagsOf(table, lake.catalog().getVersions()), packs);
           writer.deleteVersions(
               expiriesByTableId
                   .computeIfAbsent(table.id(), _ -> new VersionExpiry(graceMillis))

@@ -3,7 +3,9 @@ package io.snaproll.lake.iceberg;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Pack;
+import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.lake.Snapshot;
+import io.snaproll.schema.Table;
 import java.util.List;
 
 /**
@@ -23,6 +25,20 @@ record Publication(long snapshotId, List<Pack> packs, List<Hold> tags) {
         state.getRetention().tags().stream()
             .filter(tag -> tag.snapshotId() > 0 && tag.snapshotId() <= snapshotId)
             .toList());
+  }
+
+  /** Leaves out the tags at which the name of {@code table} meant an earlier table. */
+  Publication selectTagsOf(Table table, SchemaCatalog.Versions versions) {
+    long firstSnapshotId =
+        versions.getLatest().tables().stream()
+                .limit(table.id())
+                .anyMatch(earlier -> earlier.name().equals(table.name()))
+            ? versions.history().getFirstSnapshotId(table.getCreateVersion())
+            : 0;
+    return new Publication(
+        snapshotId,
+        packs,
+        tags.stream().filter(tag -> tag.snapshotId() >= firstSnapshotId).toList());
   }
 
   private static long skipEmptySnapshots(LakeState state, long snapshotId) {

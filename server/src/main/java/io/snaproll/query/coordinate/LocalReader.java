@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.snaproll.cluster.LogFollower;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member;
 import io.snaproll.query.execute.PartialResult;
 import io.snaproll.query.execute.PointQuery;
@@ -172,9 +173,16 @@ final class LocalReader {
             });
   }
 
-  /** A view that was dropped before the checkpoint of its pin or tag is being replayed for it. */
+  /**
+   * A view that was dropped before the checkpoint of its pin or tag is being replayed for it. No
+   * replay supplies a view that the snapshot lacks, which a lagging node may have resolved.
+   */
   private boolean awaitsDroppedView(List<Shard> shards, List<Query> queries, long snapshotId) {
-    return log.getState().isHeld(snapshotId)
+    LakeState state = log.getState();
+    return state.isHeld(snapshotId)
+        && queries.stream()
+            .map(Query::view)
+            .allMatch(state.findReadSchema(snapshotId)::hasNamedView)
         && shards.stream()
             .anyMatch(shard -> !queries.stream().map(Query::view).allMatch(shard::hasView));
   }
