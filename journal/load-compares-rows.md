@@ -45,7 +45,7 @@ Comparing again does not protect against `replace`, which then writes the row an
 followed its rerun, which release 3's `--reload` did not. Only the sender can show that it is still there. So under `replace` it reads the fence and names it in each request; after another load's start it gets 409, reads
 the fence again and resends. `fail` and `keep` do not pay that round trip, since their new comparison is safe.
 
-What remains is a write of the same key and version between a running load's comparison and its commit. The two are concurrent, and the later commit wins.
+That left a write of the same key and version between a running load's comparison and its commit, which [conditional commits](conditional-commits.md) cover.
 
 ### Earlier lakes
 

@@ -88,10 +88,10 @@ class ReusedNameTest {
     Map<Socket, String> expectedByRead = new LinkedHashMap<>();
     List<Socket> loads = new ArrayList<>();
     for (int i = 0; i < REQUEST_COUNT; i++) {
-      String headers = "Load-On-Conflict: fail\r\nLoad-Position: 0\r\nLoad-Id: %s\r\n";
-      loads.add(
-          sendRequest(
-              follower, "POST " + EVENTS_PATH, headers.formatted(UUID.randomUUID()), LOADED_ROW));
+      String headers =
+          "Load-On-Conflict: fail\r\nLoad-Position: 0\r\nLoad-Id: %s\r\n"
+              .formatted(UUID.randomUUID());
+      loads.add(sendRequest(follower, "POST " + EVENTS_PATH, headers, LOADED_ROW));
       expectedByRead.put(
           sendRequest(follower, "GET /v1/tables/prices/rows?" + selector, "", ""), expectedLookup);
       expectedByRead.put(
