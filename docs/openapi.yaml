@@ -516,6 +516,8 @@ paths:
     post:
       operationId: createPin
       summary: Keeps a snapshot, by default the newest, queryable for a time.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         content:
           application/json:
@@ -528,6 +530,7 @@ paths:
             example: { ttl_seconds: 600 }
       responses:
         "201": { $ref: "#/components/responses/Pin" }
+        "200": { $ref: "#/components/responses/Pin" }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/pins/{pin_id}:
@@ -561,6 +564,8 @@ paths:
     put:
       operationId: createTag
       summary: Names a snapshot, by default the newest, and keeps it until the tag is deleted.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         content:
           application/json:
