@@ -64,8 +64,9 @@ public final class CurrentRowsPublisher {
     IOException failure = null;
     for (View rows : views) {
       try {
-        if (versions.history().getReadySnapshotId(rows)
-            <= context.states().get().getLatest().id()) {
+        if (versions.getLatest().findDefect(rows) == null
+            && versions.history().getReadySnapshotId(rows)
+                <= context.states().get().getLatest().id()) {
           publishers.computeIfAbsent(rows, _ -> new TablePublisher(context, rows)).publishIfDue();
         }
       } catch (IOException | RuntimeException e) {

@@ -157,27 +157,25 @@ final class SchemaChanges {
     return new Outcome.Applied();
   }
 
-  /** The replacements of one change fail together, and the views that they replace stay. */
+  /** Drops the view with its {@link DependentBackfills}. The views that they replace stay. */
   private void failView(Backfill failed, String failure, long entryId, int featureLevel) {
-    boolean isReplacement = isPendingReplacement(failed);
-    List<Backfill> dropped =
-        isReplacement ? listReplacements(failed.schemaVersion()) : List.of(failed);
-    List<Integer> droppedIds = Lists.transform(dropped, Backfill::viewId);
+    Map<Integer, String> reasonsById =
+        new DependentBackfills(history).listFailures(failed, failure);
+    List<Integer> droppedIds = List.copyOf(reasonsById.keySet());
+    List<Backfill> dropped = droppedIds.stream().map(history.backfills()::get).toList();
     String ddl =
-        isReplacement
+        isPendingReplacement(failed)
             ? describeReplacements(dropped, "failed")
-            : "DROP MATERIALIZED VIEW \"" + failed.viewName() + "\"";
+            : "DROP MATERIALIZED VIEW \""
+                + failed.viewName()
+                + (dropped.size() > 1 ? "\" CASCADE" : "\"");
     SchemaDefinition definition =
         featureLevel < FIRST_SWITCH_FEATURE_LEVEL
             ? new SchemaDefinition(ddl, Map.of())
-            : SchemaDefinition.ofSwitch(
-                ddl, new ViewSwitch(List.of(), List.of(), List.copyOf(droppedIds)));
+            : SchemaDefinition.ofSwitch(ddl, new ViewSwitch(List.of(), List.of(), droppedIds));
     history = history.addChange(definition, entryId).dropViews(droppedIds);
     for (Backfill backfill : dropped) {
-      String reason =
-          backfill.viewId() == failed.viewId()
-              ? failure
-              : "the backfill of " + failed.viewName() + " in the same change failed";
+      String reason = requireNonNull(reasonsById.get(backfill.viewId()));
       history = history.putBackfill(backfill.fail(reason), entryId);
     }
   }
@@ -199,7 +197,8 @@ final class SchemaChanges {
             .toList();
     for (int version : versions) {
       List<Backfill> replacements = listReplacements(version);
-      if (replacements.stream().allMatch(backfill -> canSwitch(backfill, sources.get()))) {
+      if (replacements.stream().allMatch(backfill -> canSwitch(backfill, sources.get()))
+          && replacements.stream().noneMatch(new DependentBackfills(history)::waitsForAncestor)) {
         List<Integer> ids = replacements.stream().map(Backfill::viewId).toList();
         List<Integer> replacedIds = ids.stream().map(history.replacedIdsById()::get).toList();
         // The validation of a CHECK replaces itself.

@@ -27,6 +27,12 @@ record CurrentRows(Kind kind, Table table, Options options) {
   /** The table's {@code time_column} and {@code sort_columns}, as column indexes. */
   record Options(int timeIndex, List<Integer> sortIndexes) {}
 
+  /** Returns whether {@code other}, a version of the table, has the same columns and types. */
+  boolean hasColumnsOf(Table other) {
+    return table.columns().equals(other.columns())
+        && table.constraints().textTypes().equals(other.constraints().textTypes());
+  }
+
   String formatName() {
     return kind == Kind.ROWS ? table.name() : View.formatDayDigestsName(table.name());
   }

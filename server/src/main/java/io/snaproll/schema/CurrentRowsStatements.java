@@ -140,8 +140,7 @@ final class CurrentRowsStatements {
         views.dropCurrentRows(table.id(), kind);
       } else if (previous == null
           || !previous.options().equals(options)
-          || !previous.table().columns().equals(table.columns())
-          || !previous.table().constraints().textTypes().equals(table.constraints().textTypes())) {
+          || !previous.hasColumnsOf(table)) {
         views.defineCurrentRows(new CurrentRows(kind, table, options));
       }
     }

@@ -64,7 +64,13 @@ final class SchemaCompiler {
           "a replay of the change would give its views other ids than its validation; apply its"
               + " statements as separate changes");
     }
-    return definition;
+    if (base == null || !compiler.script.hasRelease5Rules()) {
+      return definition;
+    }
+    ViewLineages lineages =
+        new ViewLineages(schema.viewSet().views(), schema.viewSet().replacementIds());
+    return definition.withDependencies(
+        CompilerThread.runCompiler(() -> lineages.describeDependencies(base.nextViewId())));
   }
 
   static Schema compile(@Nullable Schema base, SchemaDefinition definition) {

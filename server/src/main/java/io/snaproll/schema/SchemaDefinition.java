@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param plans by view id, for each view of {@code ddl} that has a join. From feature level 4.
  * @param viewSwitch the effect of a change that the log derived, whose {@code ddl} only describes
  *     it. From feature level 4.
+ * @param dependencies by view id, for the views that a change creates. From feature level 5.
  */
 public record SchemaDefinition(
     String ddl,
@@ -25,7 +26,8 @@ public record SchemaDefinition(
     Integer ddlVersion,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zoneDatabase,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, ViewPlan> plans,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ViewSwitch viewSwitch) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ViewSwitch viewSwitch,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, ViewDependencies> dependencies) {
   static final int IMPLICIT_GRANT_DDL_VERSION = 1;
   static final int EXPLICIT_GRANT_DDL_VERSION = 2;
   static final int POSTGRES_TEXT_DDL_VERSION = 3;
@@ -37,6 +39,7 @@ public record SchemaDefinition(
   public SchemaDefinition {
     ddlVersion = Objects.requireNonNullElse(ddlVersion, IMPLICIT_GRANT_DDL_VERSION);
     plans = Objects.requireNonNullElse(plans, Map.of());
+    dependencies = Objects.requireNonNullElse(dependencies, Map.of());
   }
 
   public SchemaDefinition(
@@ -45,12 +48,17 @@ public record SchemaDefinition(
       Integer ddlVersion,
       @Nullable String zoneDatabase,
       Map<Integer, ViewPlan> plans) {
-    this(ddl, zones, ddlVersion, zoneDatabase, plans, null);
+    this(ddl, zones, ddlVersion, zoneDatabase, plans, null, Map.of());
+  }
+
+  SchemaDefinition withDependencies(Map<Integer, ViewDependencies> newDependencies) {
+    return new SchemaDefinition(
+        ddl, zones, ddlVersion, zoneDatabase, plans, viewSwitch, newDependencies);
   }
 
   public static SchemaDefinition ofSwitch(String description, ViewSwitch viewSwitch) {
     return new SchemaDefinition(
-        description, Map.of(), EXPLICIT_GRANT_DDL_VERSION, null, Map.of(), viewSwitch);
+        description, Map.of(), EXPLICIT_GRANT_DDL_VERSION, null, Map.of(), viewSwitch, Map.of());
   }
 
   /** The log derives such definitions from its entries, so their version never changes. */

@@ -11,11 +11,13 @@ import org.jspecify.annotations.Nullable;
 /** Finds the {@link ViewDefect}s of one version of a schema. It binds only the suspect views. */
 final class ViewDefects {
   private final ViewSet viewSet;
+  private final List<Table> tables;
   private final ViewLineages lineages;
   private final GrantedIsolation isolation;
 
   private ViewDefects(ViewSet viewSet, List<Table> tables) {
     this.viewSet = viewSet;
+    this.tables = tables;
     lineages = new ViewLineages(viewSet.views(), viewSet.replacementIds());
     isolation = new GrantedIsolation(tables, viewSet.views(), viewSet.grantsById());
   }
@@ -37,6 +39,10 @@ final class ViewDefects {
   }
 
   private @Nullable ViewDefect findDefect(DeclaredView view) {
+    CurrentRows rows = view.findCurrentRows();
+    if (rows != null) {
+      return rows.kind() == CurrentRows.Kind.ROWS ? findDroppedColumns(view, rows.table()) : null;
+    }
     DeclaredView ancestor = lineages.findObsoleteAncestor(view, false);
     if (ancestor != null) {
       return describeObsoleteAncestor(view, ancestor);
@@ -51,6 +57,28 @@ final class ViewDefects {
     }
     String message = isolation.describeLoss(view);
     return message == null ? null : new ViewDefect(view.id(), Kind.LOST_ISOLATION, message, false);
+  }
+
+  private @Nullable ViewDefect findDroppedColumns(DeclaredView view, Table declared) {
+    List<Integer> columnIndexes = declared.listVisibleColumnIndexes();
+    List<Integer> droppedIndexes =
+        columnIndexes.stream().filter(tables.get(declared.id())::isColumnDropped).toList();
+    if (droppedIndexes.isEmpty()) {
+      return null;
+    }
+    boolean isTemporary = !view.equals(lineages.findNewest(view.lineageId()));
+    return new ViewDefect(
+        view.id(),
+        Kind.DROPPED_COLUMN,
+        "the current rows of table %s still have the dropped columns %s; select only other columns, or %s"
+            .formatted(
+                view,
+                droppedIndexes.stream().map(i -> declared.columns().get(i).name()).toList(),
+                isTemporary
+                    ? "read a snapshot at which their replacement is ready"
+                    : "apply REFRESH MATERIALIZED VIEW " + view),
+        isTemporary,
+        droppedIndexes.stream().map(columnIndexes::indexOf).toList());
   }
 
   private ViewDefect describeObsoleteAncestor(DeclaredView view, DeclaredView ancestor) {

@@ -1,10 +1,15 @@
 package io.snaproll.schema;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +68,37 @@ final class ViewLineages {
       }
     }
     return null;
+  }
+
+  /** Returns those of the views from {@code firstViewId} on that are not independent, by id. */
+  Map<Integer, ViewDependencies> describeDependencies(int firstViewId) {
+    Map<Integer, ViewDependencies> dependenciesById = new TreeMap<>();
+    for (DeclaredView view : Iterables.filter(views, view -> view.id() >= firstViewId)) {
+      Set<Integer> ancestorIds = new TreeSet<>();
+      addAncestorIds(view, ancestorIds);
+      var dependencies =
+          new ViewDependencies(view.lineageId(), List.copyOf(ancestorIds), followsTable(view));
+      if (!dependencies.equals(ViewDependencies.ofIndependentView(view.id()))) {
+        dependenciesById.put(view.id(), dependencies);
+      }
+    }
+    return dependenciesById;
+  }
+
+  private static void addAncestorIds(DeclaredView view, Set<Integer> lineageIds) {
+    for (DeclaredView parent : view.listParents()) {
+      if (lineageIds.add(parent.lineageId())) {
+        addAncestorIds(parent, lineageIds);
+      }
+    }
+  }
+
+  private boolean followsTable(DeclaredView view) {
+    DeclaredView named = namedByLineageId.getOrDefault(view.lineageId(), view);
+    CurrentRows rows = view.findCurrentRows();
+    return rows == null
+        ? named.queryId() == view.queryId() && named.definitionId() != view.definitionId()
+        : !requireNonNull(named.findCurrentRows()).hasColumnsOf(rows.table());
   }
 
   /** Refuses a script, whose views have the ids from {@code firstViewId}, that breaks the rule. */

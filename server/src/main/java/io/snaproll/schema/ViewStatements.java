@@ -654,7 +654,7 @@ final class ViewStatements {
       if (!targets.contains(newest)
           && droppedByLineageId.values().stream().noneMatch(newest::readsView)) {
         throw new SchemaException(
-            "CASCADE would drop view %s for its former definition, which answers until its replacement is ready; apply the DROP in a later change, when it is ready"
+            "view %s is being replaced, and CASCADE would drop it for its former definition; apply the DROP in a later change, when the replacement is ready"
                 .formatted(newest));
       }
     }

@@ -22,14 +22,23 @@ final class DdlModel {
   static final String SCHEMA =
       """
       CREATE TABLE orders (id INT PRIMARY KEY, v INT NOT NULL, seller_id INT NOT NULL,
-        sku INT NOT NULL, a SMALLINT NOT NULL, b SMALLINT NOT NULL, c SMALLINT, d SMALLINT)
+        sku INT NOT NULL, a SMALLINT NOT NULL, b SMALLINT NOT NULL, c SMALLINT)
         WITH (version_column = 'v');
       CREATE TABLE products (sku INT PRIMARY KEY, v INT NOT NULL, cost INT)
+        WITH (version_column = 'v');
+      CREATE TABLE payments (payment_id INT PRIMARY KEY, v INT NOT NULL, id INT NOT NULL)
         WITH (version_column = 'v');
       """;
 
   private static final List<String> NAMES = List.of("p", "q", "r", "s", "t", "u");
-  private static final List<String> COLUMNS = List.of("a", "b", "c", "d");
+  private static final List<String> COLUMNS = List.of("a", "b", "c");
+
+  /** Views that join by the key of orders share its arrangement, whatever their filters. */
+  private static final List<String> JOINS =
+      List.of(
+          " o JOIN payments USING (id)",
+          " o JOIN payments USING (id)",
+          " o JOIN products USING (sku)");
 
   /**
    * @param lineageNumber that of the definition that created the view
@@ -40,8 +49,7 @@ final class DdlModel {
       int lineageNumber,
       @Nullable Integer parentLineageNumber,
       Set<String> columns,
-      boolean hasOrderRows,
-      boolean joinsProducts) {}
+      boolean hasOrderRows) {}
 
   final Map<Integer, Definition> definitionsByNumber = new HashMap<>();
   final Map<String, Definition> newestByName = new TreeMap<>();
@@ -80,7 +88,7 @@ final class DdlModel {
                 .formatted(
                     drawElement(COLUMNS),
                     drawElement(List.of("TYPE INT", "TYPE BIGINT", "DROP NOT NULL"))));
-      } while (random.nextInt(3) > 0);
+      } while (random.nextInt(4) > 0);
       return "ALTER TABLE orders " + String.join(", ", actions);
     } else if (choice < 55) {
       return "REFRESH MATERIALIZED VIEW " + name;
@@ -118,27 +126,28 @@ final class DdlModel {
 
   private String defineView(String name) {
     int number = definitionsByNumber.size();
-    String parentName = drawElement(NAMES);
+    String parentName =
+        newestByName.isEmpty() ? name : drawElement(List.copyOf(newestByName.keySet()));
     Definition parent = parentName.equals(name) ? null : newestByName.get(parentName);
     String value = drawElement(COLUMNS);
     String filter = drawElement(COLUMNS);
     String sums = "SELECT o.seller_id, SUM(%s) AS total, COUNT(*) AS n%d FROM %s GROUP BY 1";
-    String join = " o JOIN products USING (sku)";
+    String join = drawElement(JOINS);
     Set<String> columns = Sets.newHashSet(value, filter);
     boolean hasOrderRows = false;
     String query;
-    if (parent == null || random.nextInt(3) == 0) {
+    if (parent == null || random.nextInt(4) == 0) {
       parent = null;
-      int shape = random.nextInt(5);
-      hasOrderRows = shape == 0;
+      int shape = random.nextInt(6);
+      hasOrderRows = shape < 2;
       query =
           hasOrderRows
-              ? "SELECT id, seller_id, sku, %s AS total, %d AS n%2$d FROM orders WHERE %s > 0"
-                  .formatted(value, number, filter)
+              ? "SELECT id, seller_id, sku, %s AS total, %s AS extra, %d AS n%3$d FROM orders"
+                  .formatted(value, filter, number)
               : sums.formatted(
                   value,
                   number,
-                  "orders%s WHERE %s > 0".formatted(shape == 1 ? " o" : join, filter));
+                  "orders%s WHERE %s > 0".formatted(shape == 2 ? " o" : join, filter));
     } else {
       columns = Set.of();
       query =
@@ -155,8 +164,7 @@ final class DdlModel {
             previous == null ? number : previous.lineageNumber,
             parent == null ? null : parent.lineageNumber,
             columns,
-            hasOrderRows,
-            query.contains(join));
+            hasOrderRows);
     definitionsByNumber.put(number, definition);
     newestByName.put(name, definition);
     limitsByNumber.put(number, previous == null ? Grant.NONE : getWidestLimit(previous));

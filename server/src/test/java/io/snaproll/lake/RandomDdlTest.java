@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * view id after every step. Even seeds run at feature level 4. {@code -Dddl.seeds=N} runs more.
  */
 class RandomDdlTest {
-  private static final int STEP_COUNT = 60;
+  private static final int STEP_COUNT = 30;
 
   private final List<String> steps = new ArrayList<>();
   private final Map<Integer, Integer> numbersByViewId = new HashMap<>();
@@ -36,7 +36,7 @@ class RandomDdlTest {
   private SchemaLog log = new SchemaLog(DdlModel.SCHEMA);
 
   static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("ddl.seeds", 30));
+    return IntStream.range(0, Integer.getInteger("ddl.seeds", 60));
   }
 
   @ParameterizedTest

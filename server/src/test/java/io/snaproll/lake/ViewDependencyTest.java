@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.snaproll.schema.Grant;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaException;
+import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,11 +96,11 @@ class ViewDependencyTest {
   void cascadeDropsNoViewForItsFormerDefinition() {
     applyChange(TOTAL);
     String dropColumn = "ALTER TABLE orders DROP fee CASCADE";
-    assertRefused(NEW_REVENUE + dropColumn, "CASCADE would drop view revenue");
+    assertRefused(NEW_REVENUE + dropColumn, "view revenue is being replaced, and CASCADE");
     assertRefused(
         "CREATE OR REPLACE VIEW total AS SELECT COUNT(*) AS n FROM orders; DROP VIEW revenue"
             + " CASCADE",
-        "CASCADE would drop view total");
+        "view total is being replaced, and CASCADE");
 
     applyChange(NEW_REVENUE);
     applyChange(dropColumn);
@@ -176,6 +177,55 @@ class ViewDependencyTest {
     applyChange("DROP TABLE offers");
 
     applyChange(COSTS);
+  }
+
+  @Test
+  void aViewFailsWithItsParentAndAReplacementWaitsForIt() {
+    applyChange("CREATE VIEW total AS SELECT COUNT(*) AS n FROM orders");
+    int oldId = log.getView("total").id();
+    int parentId = log.getSchema().nextViewId();
+    log.changeSchema(
+        """
+        CREATE VIEW fees AS SELECT seller_id, SUM(fee) AS fee FROM orders GROUP BY 1;
+        CREATE OR REPLACE VIEW total AS SELECT SUM(fee) AS fee FROM fees;
+        """);
+    log.finishBackfill(parentId + 1);
+    assertThat(log.getView("total").id()).isEqualTo(oldId);
+    log.changeSchema("CREATE VIEW best AS SELECT MAX(fee) AS fee FROM fees");
+
+    log.applyCommand(new Command.ReportBackfill(parentId, 0, "fails"));
+
+    assertThat(log.getSchema().views()).hasToString("[revenue, total]");
+    assertThat(log.getView("total").id()).isEqualTo(oldId);
+    assertThat(log.catalog.getVersions().history().backfills().values())
+        .extracting(Backfill::failure)
+        .contains("the backfill of fees, which it reads, failed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE sales ADD CHECK (cents > 0)",
+        "CREATE OR REPLACE VIEW revenue AS SELECT COUNT(*) AS n FROM orders"
+      })
+  void viewsFollowTheirTableAlthoughAnotherBackfillOfTheChangeFails(String failingDdl) {
+    applyChange(
+        """
+        CREATE TABLE sales (id INT PRIMARY KEY, v INT NOT NULL, day DATE, cents INT NOT NULL, note TEXT)
+          WITH (version_column = 'v', time_column = 'day', sort_columns = 'id');
+        CREATE VIEW days AS SELECT day, MAX(cents) AS most FROM sales GROUP BY 1;
+        """);
+    log.changeSchema("ALTER TABLE sales ALTER cents TYPE BIGINT, DROP note;" + failingDdl);
+
+    log.applyCommand(new Command.ReportBackfill(log.getSchema().nextViewId() - 1, 0, "fails"));
+    log.finishBackfills();
+    log.expireSnapshots();
+
+    Table sales = log.getSchema().findTable("sales").orElseThrow();
+    assertThat(log.getView("sales").dimensions()).isEqualTo(sales.listVisibleColumns());
+    assertThat(sales.hasViewChecks(log.getSchema())).isFalse();
+    assertThat(sales.listCheckConstraints()).isEmpty();
+    assertThat(log.getView("revenue").id()).isZero();
   }
 
   private Grant getGrantAt(long snapshotId) {

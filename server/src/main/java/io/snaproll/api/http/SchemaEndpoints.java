@@ -29,6 +29,7 @@ import io.snaproll.schema.SchemaException;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.ValueText;
 import io.snaproll.schema.View;
+import io.snaproll.schema.ViewDefect;
 import io.snaproll.sql.WritePath;
 import io.snaproll.tool.verify.Recompute;
 import java.io.File;
@@ -387,8 +388,11 @@ final class SchemaEndpoints {
         replacement = null;
       }
       ViewBody body = describeView(view.name(), backfill, view, isReady, replacement);
+      ViewDefect defect = schema.findDefect(view);
       if (versions.history().hasFailedJoin(view.id())) {
         body = body.withState("failed", OperatorReport.JOIN_FAILURE);
+      } else if (defect != null && !defect.isTemporary()) {
+        body = body.withState("failed", defect.message());
       } else if (isReady && restatingIds.contains(view.id())) {
         body = body.withState("restating", null);
       }

@@ -193,19 +193,29 @@ final class ReadableViews {
     return query.requiredGrant() != Grant.NONE && grantLease.isExpired();
   }
 
+  private static boolean isAffected(Query query, ViewDefect defect) {
+    return defect.dimensionIndexes().isEmpty()
+        || defect.dimensionIndexes().stream()
+            .anyMatch(index -> query.filters()[index] != null || query.getKeyPosition(index) >= 0);
+  }
+
   private RequestException createDefectError(ViewDefect defect, Query query, long snapshotId) {
-    // The message may name views that are not granted.
+    // The other messages may name views that are not granted.
+    boolean isColumn = defect.kind() == ViewDefect.Kind.DROPPED_COLUMN;
     String detail =
-        query.requiredGrant() == Grant.NONE
+        query.requiredGrant() == Grant.NONE || isColumn
             ? defect.message()
             : "view=%s cannot be read at this snapshot; verify reports the cause to an admin"
                 .formatted(query.view());
     if (defect.kind() == ViewDefect.Kind.LOST_ISOLATION) {
       return RequestException.forbidden(detail);
     }
-    return defect.isTemporary() && !log.getState().isHeld(snapshotId)
+    // A retry reads a later snapshot, unless a pin or a tag fixes this one.
+    boolean isHeld = log.getState().isHeld(snapshotId);
+    return defect.isTemporary() && !isHeld
         ? RequestException.unavailable(detail)
-        : new RequestException(ErrorCode.VIEW_FAILED, detail);
+        : new RequestException(
+            isColumn && isHeld ? ErrorCode.NOT_FOUND : ErrorCode.VIEW_FAILED, detail);
   }
 
   private @Nullable RequestException findRefusal(
@@ -248,7 +258,7 @@ final class ReadableViews {
     }
     ViewDefect defect =
         versions.findSchema(snapshotId).findDefect(view.id(), query.requiredGrant());
-    if (defect != null) {
+    if (defect != null && isAffected(query, defect)) {
       return createDefectError(defect, query, snapshotId);
     }
     SourceGap gap = log.getState().getSources().findGap(view, snapshotId);

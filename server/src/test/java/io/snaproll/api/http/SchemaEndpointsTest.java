@@ -16,8 +16,8 @@ class SchemaEndpointsTest {
     try (ViewServer server = new ViewServer(directory)) {
       var _ = server.commitVisit(1, 7, 5);
       server.changeSchema(
-          "REFRESH MATERIALIZED VIEW days; ALTER TABLE visits ADD fee INT, ADD CHECK (seller_id <"
-              + " 0)");
+          "REFRESH MATERIALIZED VIEW days; REFRESH MATERIALIZED VIEW visits;"
+              + " ALTER TABLE visits ADD CHECK (seller_id < 0)");
       var catalog = server.node.getNode().getCluster().lake().catalog();
       waitUntil(() -> catalog.getVersions().listActiveBackfills().isEmpty(), TIMEOUT);
       assertThat(listFailures(server)).containsExactly("days ready", "visits ready");
