@@ -109,7 +109,9 @@ final class GrantedIsolation {
       return null;
     }
     List<Table> declaredTables = view.bindDeclaration().relation().streamTables().toList();
-    List<Table> ownTables = declaredTables.stream().map(table -> tables.get(table.id())).toList();
+    // The former names count too, since a RENAME does not change whose rows a table has.
+    List<Table> ownTables =
+        declaredTables.stream().flatMap(table -> Stream.of(table, tables.get(table.id()))).toList();
     List<Table> unalteredTables = new ArrayList<>(tables);
     declaredTables.forEach(table -> unalteredTables.set(table.id(), table));
     boolean isExposed =

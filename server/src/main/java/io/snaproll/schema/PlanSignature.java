@@ -36,7 +36,11 @@ final class PlanSignature {
     this.columnIds = columnIds;
     arrangementsById = Maps.uniqueIndex(plan.arrangements(), ViewPlan.Arrangement::id);
     ViewPlan.Output output = plan.output();
-    elements.add(List.of(output.dimensions(), output.measures(), output.shardDimensionIndex()));
+    elements.add(
+        List.of(
+            output.dimensions(),
+            Lists.transform(output.measures(), measure -> List.of(measure.name(), measure.rule())),
+            output.shardDimensionIndex()));
     for (int i = 0; i < output.flows().size(); i++) {
       ViewPlan.Flow flow = output.flows().get(i);
       IntFunction<Expression> row = addFlow(flow, "output" + i);
