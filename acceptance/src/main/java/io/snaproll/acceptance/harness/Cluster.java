@@ -46,6 +46,7 @@ public final class Cluster implements Deployment {
       nodes.add(
           new Node(
               "node-" + index, settings.roles(), port, token, directory, javaOptions, arguments));
+      nodes.getLast().setScript(builder.script);
     }
   }
 
@@ -156,6 +157,7 @@ public final class Cluster implements Deployment {
     private final List<Object> nodeArguments = new ArrayList<>();
     private final List<Object> ingestArguments = new ArrayList<>();
     private Path schemaFile = Launcher.MARKETPLACE_SCHEMA;
+    private Path script = Launcher.SCRIPT;
     private String replicas = "all";
     private Duration retention = Duration.ofSeconds(60);
     private boolean isProxied;
@@ -171,6 +173,12 @@ public final class Cluster implements Deployment {
 
     public Builder setSchema(Path schemaFile) {
       this.schemaFile = schemaFile;
+      return this;
+    }
+
+    /** Sets the {@code bin/snaproll} of {@code init} and of the nodes. */
+    public Builder setScript(Path script) {
+      this.script = script;
       return this;
     }
 
@@ -275,7 +283,7 @@ public final class Cluster implements Deployment {
         if (archiveFile != null) {
           Directories.extractArchive(archiveFile, directory);
         } else if (!lakeExists) {
-          Launcher.runCommandWithJavaOptions(javaOptions, initArguments).requireSuccess("init");
+          Launcher.runScriptWithJavaOptions(script, javaOptions, initArguments).requireSuccess("init");
         }
         if (clockOffset != null) {
           for (Node node : cluster.nodes) {

@@ -70,16 +70,16 @@ public final class Launcher {
   }
 
   public static Result runCommand(Object... arguments) {
-    return runCommandWithJavaOptions(SMALL_JVM_OPTIONS, List.of(arguments));
+    return runScript(SCRIPT, arguments);
   }
 
   /** Like {@link #runCommand}, with the {@code bin/snaproll} of another release. */
   public static Result runScript(Path script, Object... arguments) {
-    return runToCompletion(buildCommand(script, SMALL_JVM_OPTIONS, List.of(arguments)));
+    return runScriptWithJavaOptions(script, SMALL_JVM_OPTIONS, List.of(arguments));
   }
 
-  static Result runCommandWithJavaOptions(List<String> javaOptions, List<?> arguments) {
-    return runToCompletion(buildCommand(javaOptions, arguments));
+  static Result runScriptWithJavaOptions(Path script, List<String> javaOptions, List<?> arguments) {
+    return runToCompletion(buildCommand(script, javaOptions, arguments));
   }
 
   public static Result runCommandWithEnvironment(Map<String, String> variables, List<?> arguments) {

@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 import javax.tools.ToolProvider;
 
 /**
- * A copy of this build that also supports the next feature level.
+ * The release to which a test upgrades, with the highest feature level that it supports.
  *
  * @param script its {@code bin/snaproll}
  */
@@ -24,7 +24,7 @@ record NextRelease(Path script, int featureLevel) {
   private static final String RANGE_CLASS = "io/snaproll/lake/FeatureLevelRange";
   private static final Pattern MAX_LEVEL = Pattern.compile("(SUPPORTED = .*, )(\\d+)");
 
-  /** The jars of this build must exist. */
+  /** Copies this build, whose jars must exist, with support for one more level. */
   static NextRelease build(Path directory) throws IOException {
     Path server = Launcher.ROOT_DIRECTORY.resolve("server");
     Matcher source =
