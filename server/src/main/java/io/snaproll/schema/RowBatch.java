@@ -16,6 +16,9 @@ public final class RowBatch {
   /** A value or a reference, and the NULL flag. */
   public static final int CELL_BYTES = Long.BYTES + 1;
 
+  /** Of one event. No reader splits a row, so the smallest heap must hold several copies of it. */
+  public static final int MAX_ROW_BYTES = 8 << 20;
+
   /** Keeps a column with its header at a power of two, which wastes none of a collector's page. */
   private static final int HEADER_WORD_COUNT = 2;
 

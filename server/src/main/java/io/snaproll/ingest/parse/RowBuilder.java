@@ -31,9 +31,6 @@ final class RowBuilder {
   /** The index of an unknown field that the options allow. */
   static final int SKIPPED = -1;
 
-  /** No reader splits a row, so the smallest heap must hold several copies of the largest. */
-  private static final int MAX_ROW_BYTES = 8 << 20;
-
   private static final int MAX_ASCII_VALUE_LENGTH = 48;
   private static final int MAX_SHARED_STRING_BYTES = 24;
   private static final int RECENT_STRING_COUNT = 64;
@@ -283,11 +280,11 @@ final class RowBuilder {
   }
 
   private void checkRowSize(long rowBytes) {
-    if (rowBytes > MAX_ROW_BYTES) {
+    if (rowBytes > RowBatch.MAX_ROW_BYTES) {
       throw new RequestException(
           ErrorCode.TOO_LARGE,
           "an event has at most %d bytes, but event %d of table %s has %d or more"
-              .formatted(MAX_ROW_BYTES, rowIndex + 1, batch.table(), rowBytes));
+              .formatted(RowBatch.MAX_ROW_BYTES, rowIndex + 1, batch.table(), rowBytes));
     }
   }
 

@@ -25,12 +25,15 @@ final class ChangeBuffer implements ChangeSink, AutoCloseable {
 
     /** The added row that the last removal cancelled, if it cancelled one. */
     @Nullable KeyedRecord cancelledRow;
+
+    @Nullable Kind lastKind;
   }
 
   private final SourceTask task;
   private final RecordCodec codec;
   private final KeyPartitions records;
   private final CRC32C checksum = new CRC32C();
+  private boolean hasCascades;
 
   ChangeBuffer(SourceTask task) {
     this.task = task;
@@ -82,6 +85,11 @@ final class ChangeBuffer implements ChangeSink, AutoCloseable {
     addRemoval(codec.encodeRow(oldRow));
   }
 
+  @Override
+  public void expectCascades() {
+    hasCascades = true;
+  }
+
   /**
    * Passes on the net events, once: a {@link Kind#ROW}, a {@link Kind#REMOVED_KEY}, or a {@link
    * Kind#PARTIAL_ROW} whose omitted values are in the lake.
@@ -102,6 +110,8 @@ final class ChangeBuffer implements ChangeSink, AutoCloseable {
   }
 
   private void applyRecord(KeyChange change, KeyedRecord record) {
+    Kind previousKind = change.lastKind;
+    change.lastKind = record.kind();
     if (record.kind() == Kind.ROW || record.kind() == Kind.PARTIAL_ROW) {
       KeyedRecord previous = record.kind() == Kind.ROW ? null : change.cancelledRow;
       change.addedRows.add(previous == null ? record : codec.fillOmitted(record, previous));
@@ -110,6 +120,12 @@ final class ChangeBuffer implements ChangeSink, AutoCloseable {
     int index = change.addedRows.size() - 1;
     while (index >= 0 && !cancelsRow(record, change.addedRows.get(index))) {
       index--;
+    }
+    if (hasCascades && index < 0 && previousKind != null) {
+      if (previousKind == Kind.REMOVED_KEY && record.kind() == Kind.REMOVED_KEY) {
+        return;
+      }
+      throw CopyRequiredException.ofOutdatedUpdate(codec.getMapping(record));
     }
     if (index < 0 && change.removesLakeRow) {
       throw new SourceStoppedException(

@@ -23,4 +23,12 @@ public interface ChangeSink {
   void updateRow(SourceRow newRow);
 
   void deleteRow(SourceRow oldRow);
+
+  /**
+   * Announces the changes of a table into which MySQL's foreign keys cascade. A key has one row at
+   * a time, an update has all old values, and a deletion only the key. A deletion may be logged
+   * twice. An update may have images from before a cascade into its row; its old row then differs
+   * from the key's last one, and only a copy finds the right values.
+   */
+  default void expectCascades() {}
 }

@@ -11,4 +11,11 @@ public final class CopyRequiredException extends RuntimeException {
   public CopyRequiredException(String message) {
     super(message);
   }
+
+  /** See {@link ChangeSink#expectCascades}. */
+  public static CopyRequiredException ofOutdatedUpdate(TableMapping mapping) {
+    return new CopyRequiredException(
+        "the log updates a row of %s as it was before a foreign key cascaded into it"
+            .formatted(mapping));
+  }
 }

@@ -21,7 +21,9 @@ record SourceCopy(SourceTask task, SourceConnector connector) {
       SourceWriter writer = new SourceWriter(task, comparison.getHighestVersion());
       long startMillis = task.environment().monotonicMillis();
       String position;
+      AbsentColumns absentColumns;
       try (SourceSnapshot snapshot = connector.openSnapshot(state.claim().generation())) {
+        absentColumns = new AbsentColumns(task, snapshot);
         // Tables that were never complete and have no event need no comparison, and so no disk.
         position =
             SnapshotReader.readRows(
@@ -32,8 +34,11 @@ record SourceCopy(SourceTask task, SourceConnector connector) {
                     : part -> writer.commitPart(part, null));
       }
       comparison.drainDifferences(
-          (key, databaseRow, _) -> {
+          (key, databaseRow, lakeRow) -> {
             if (databaseRow != null) {
+              if (lakeRow != null) {
+                absentColumns.requireNull(lakeRow);
+              }
               events.addRecord(databaseRow);
             } else if (deletesAbsentRow(key)) {
               events.addRecord(key.replaceRow(KeyedRecord.Kind.REMOVED_KEY, KeyedRecord.NO_VALUES));

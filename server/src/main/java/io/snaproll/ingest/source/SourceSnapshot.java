@@ -18,6 +18,9 @@ public interface SourceSnapshot extends AutoCloseable {
     void copyRows(Consumer<SourceRow> consumer) throws IOException, SQLException;
   }
 
+  /** Returns the indexes of the lake's columns for which the database's table has a column. */
+  List<Integer> listMappedColumnIndexes(TableMapping mapping);
+
   /** Returns tasks that together deliver every row once. Each is run at most once. */
   List<CopyTask> listTasks() throws IOException, SQLException;
 

@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * that the last commit closes. Thread-safe.
  */
 final class SourceWriter {
-  /** A row beyond this share of the heap would never be admitted to a commit. */
-  private static final int MAX_ROW_HEAP_DIVISOR = 8;
-
   private record TableRows(RowBatch rows, RowValidator validator) {}
 
   private final SourceTask task;
@@ -130,7 +127,6 @@ final class SourceWriter {
 
   private List<RowBatch> createBatches(Schema schema, List<KeyedRecord> events) {
     RecordCodec codec = task.createCodec();
-    long maxRowBytes = task.environment().heapBytes() / MAX_ROW_HEAP_DIVISOR;
     Map<Integer, TableRows> rowsByTableId = new HashMap<>();
     for (KeyedRecord event : events) {
       TableRows tableRows =
@@ -145,9 +141,11 @@ final class SourceWriter {
       rows.setLong(rows.table().versionColumnIndex(), rowIndex, version);
       rows.setDeleted(rowIndex, event.kind() == KeyedRecord.Kind.REMOVED_KEY);
       try {
-        if (event.estimateSizeBytes() > maxRowBytes) {
+        long rowBytes = (long) event.key().length + event.values().length;
+        if (rowBytes > RowBatch.MAX_ROW_BYTES) {
           throw new IllegalArgumentException(
-              "its " + event.values().length + " bytes need a larger heap (-Xmx)");
+              "its mapped columns have %d bytes, and an event has at most %d"
+                  .formatted(rowBytes, RowBatch.MAX_ROW_BYTES));
         }
         tableRows.validator().validate(rows, rowIndex);
       } catch (IllegalArgumentException e) {

@@ -28,8 +28,9 @@ public record TableMapping(String schemaName, String tableName, Table table) {
 
   /**
    * Returns the index of the lake's column for each of {@code sourceColumns}, or {@link #IGNORED}.
-   * A column that {@code ALTER TABLE} added to the lake may be missing, and is NULL meanwhile. If
-   * the database later adds it with values, the connector throws {@link CopyRequiredException}.
+   * A column that {@code ALTER TABLE} added to the lake may be missing while it has no value
+   * ({@link AbsentColumns}). If the database later adds it with values, the connector throws {@link
+   * CopyRequiredException}.
    *
    * @throws SourceStoppedException if another column is missing, or a type is not convertible
    */
@@ -47,9 +48,7 @@ public record TableMapping(String schemaName, String tableName, Table table) {
         requireConvertible(sourceColumns.get(sourceIndex), column);
         columnIndexes[sourceIndex] = i;
       } else if (i < table.initialColumnCount()) {
-        throw new SourceStoppedException(
-            "%s has no column %s, which table %s declares; add it to the database, or drop it from that table"
-                .formatted(this, column.name(), table));
+        throw createMissingColumnError(i);
       }
     }
     return columnIndexes;
@@ -93,6 +92,12 @@ public record TableMapping(String schemaName, String tableName, Table table) {
           "the primary key of %s is %s, but that of table %s is %s; they need the same columns"
               .formatted(this, sourceKeyNames, table, keyNames));
     }
+  }
+
+  SourceStoppedException createMissingColumnError(int columnIndex) {
+    return new SourceStoppedException(
+        "%s has no column %s, which table %s declares; add it to the database, or drop it from that table"
+            .formatted(this, table.columns().get(columnIndex).name(), table));
   }
 
   /** Returns the name of the database's table. */

@@ -153,6 +153,11 @@ final class FakeDatabase {
     }
 
     @Override
+    public List<Integer> listMappedColumnIndexes(TableMapping mapping) {
+      return mapping.table().listVisibleColumnIndexes();
+    }
+
+    @Override
     public List<CopyTask> listTasks() {
       List<CopyTask> tasks = new ArrayList<>();
       for (int i = 0; i < connector.tables.size() * TASKS_PER_TABLE; i++) {

@@ -5,13 +5,16 @@ import io.snaproll.ingest.source.CopyRequiredException;
 import io.snaproll.ingest.source.SourceRow;
 import io.snaproll.ingest.source.TableMapping;
 import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.RowText;
 import io.snaproll.schema.Table;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * The last state of each key that changed while the snapshots of a copy were opened. One thread
@@ -26,6 +29,7 @@ final class ChangeOverlay implements ChangeSink {
 
   private final Map<Table, TableChanges> changesByTable = new HashMap<>();
   private long sizeBytes;
+  private boolean hasCascades;
 
   @Override
   public void insertRow(SourceRow row) {
@@ -35,6 +39,9 @@ final class ChangeOverlay implements ChangeSink {
 
   @Override
   public void updateRow(SourceRow oldRow, SourceRow newRow) {
+    if (hasCascades && differsFromLastRow(oldRow)) {
+      throw CopyRequiredException.ofOutdatedUpdate(oldRow.getMapping());
+    }
     deleteRow(oldRow);
     insertRow(newRow);
   }
@@ -47,6 +54,26 @@ final class ChangeOverlay implements ChangeSink {
   @Override
   public void deleteRow(SourceRow oldRow) {
     getOrAddChanges(oldRow).rowIndexesByKey().put(extractKey(oldRow), DELETED);
+  }
+
+  @Override
+  public void expectCascades() {
+    hasCascades = true;
+  }
+
+  private boolean differsFromLastRow(SourceRow row) {
+    TableChanges changes = changesByTable.get(row.getMapping().table());
+    Integer lastIndex = changes == null ? null : changes.rowIndexesByKey().get(extractKey(row));
+    if (changes == null || lastIndex == null) {
+      return false;
+    }
+    return lastIndex == DELETED
+        || IntStream.range(0, row.getMapping().table().columns().size())
+            .anyMatch(
+                column ->
+                    !Objects.equals(
+                        RowText.formatValue(changes.rows(), column, lastIndex),
+                        RowText.formatValue(row.getValues(), column, 0)));
   }
 
   /** Returns a consumer that drops the rows whose keys changed. */

@@ -123,6 +123,14 @@ final class MySqlSnapshot implements SourceSnapshot {
   }
 
   @Override
+  public List<Integer> listMappedColumnIndexes(TableMapping mapping) {
+    return tables.stream()
+        .filter(table -> table.getMapping().equals(mapping))
+        .flatMap(table -> table.listLakeIndexes().stream())
+        .toList();
+  }
+
+  @Override
   public List<CopyTask> listTasks() throws IOException {
     List<CopyTask> tasks = new ArrayList<>();
     for (SourceTable table : tables) {

@@ -61,6 +61,10 @@ final class SourceTable {
     return mapping;
   }
 
+  List<Integer> listLakeIndexes() {
+    return IntStream.of(lakeIndexes).boxed().toList();
+  }
+
   String getQuotedName() {
     return quotedName;
   }

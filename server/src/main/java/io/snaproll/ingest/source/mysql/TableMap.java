@@ -35,7 +35,8 @@ final class TableMap {
   /** Like {@link #lakeIndexes}, but ignores the columns outside the key. */
   private final int[] keyIndexes;
 
-  private final SourceRow oldRow;
+  private final SourceRow oldKey;
+  private final SourceRow oldValues;
   private final SourceRow newRow;
 
   /** {@code event} is positioned after the name of the table. */
@@ -59,21 +60,22 @@ final class TableMap {
     mapping.requireKey(keyNames);
     lakeIndexes = mapping.mapColumns(columns.stream().map(BinlogColumn::describeColumn).toList());
     keyIndexes = lakeIndexes.clone();
-    oldRow = new SourceRow(mapping);
+    oldKey = new SourceRow(mapping);
+    oldValues = new SourceRow(mapping);
     newRow = new SourceRow(mapping);
     for (int i = 0; i < lakeIndexes.length; i++) {
       if (lakeIndexes[i] != TableMapping.IGNORED) {
         columns.get(i).loadCharacterSet(characterSets);
         if (!mapping.table().keyColumnIndexes().contains(lakeIndexes[i])) {
           keyIndexes[i] = TableMapping.IGNORED;
-          oldRow.setOmitted(lakeIndexes[i]);
+          oldKey.setOmitted(lakeIndexes[i]);
         }
       }
     }
   }
 
   /** {@code event} is positioned after its table id and flags. */
-  void decodeRows(int eventType, ByteBuffer event, ChangeSink sink) {
+  void decodeRows(int eventType, ByteBuffer event, boolean hasCascades, ChangeSink sink) {
     if (eventType == BinlogReader.PARTIAL_UPDATE_ROWS) {
       throw new SourceStoppedException(
           "the binlog has a partial JSON update of %s; set binlog_row_value_options=''"
@@ -86,11 +88,17 @@ final class TableMap {
     }
     boolean hasOldRow = eventType != BinlogReader.WRITE_ROWS;
     boolean hasNewRow = eventType != BinlogReader.DELETE_ROWS;
-    BitSet oldColumns = hasOldRow ? readLoggedColumns(event, keyIndexes) : null;
+    if (hasCascades) {
+      sink.expectCascades();
+    }
+    boolean readsOldValues = hasCascades && eventType == BinlogReader.UPDATE_ROWS;
+    int[] oldIndexes = readsOldValues ? lakeIndexes : keyIndexes;
+    SourceRow oldRow = readsOldValues ? oldValues : oldKey;
+    BitSet oldColumns = hasOldRow ? readLoggedColumns(event, oldIndexes) : null;
     BitSet newColumns = hasNewRow ? readLoggedColumns(event, lakeIndexes) : null;
     while (event.hasRemaining()) {
       if (oldColumns != null) {
-        readImage(event, oldColumns, keyIndexes, oldRow);
+        readImage(event, oldColumns, oldIndexes, oldRow);
       }
       if (newColumns != null) {
         readImage(event, newColumns, lakeIndexes, newRow);

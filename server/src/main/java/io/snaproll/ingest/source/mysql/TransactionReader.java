@@ -263,7 +263,7 @@ final class TransactionReader {
       }
       TableMap tableMap = entry.findTableMap();
       if (tableMap != null) {
-        tableMap.decodeRows(type, binlog.getBody(), sink);
+        tableMap.decodeRows(type, binlog.getBody(), hasCascades, sink);
       }
     }
 

@@ -99,6 +99,14 @@ final class ExportedSnapshot implements SourceSnapshot {
   }
 
   @Override
+  public List<Integer> listMappedColumnIndexes(TableMapping mapping) {
+    return catalog.tables().stream()
+        .filter(table -> table.mapping().equals(mapping))
+        .flatMap(table -> table.columns().stream().map(Catalog.Column::index))
+        .toList();
+  }
+
+  @Override
   public List<CopyTask> listTasks() throws SQLException {
     List<CopyTask> tasks = new ArrayList<>();
     try (Session session = sessions.openSession(applicationName)) {
