@@ -283,7 +283,8 @@ public final class Cluster implements Deployment {
         if (archiveFile != null) {
           Directories.extractArchive(archiveFile, directory);
         } else if (!lakeExists) {
-          Launcher.runScriptWithJavaOptions(script, javaOptions, initArguments).requireSuccess("init");
+          Launcher.runScriptWithJavaOptions(script, javaOptions, initArguments)
+              .requireSuccess("init");
         }
         if (clockOffset != null) {
           for (Node node : cluster.nodes) {

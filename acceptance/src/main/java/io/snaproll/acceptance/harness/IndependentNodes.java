@@ -18,7 +18,8 @@ public final class IndependentNodes implements AutoCloseable {
     public void runCommand(String name, Object... arguments) {
       List<Object> command = new ArrayList<>(List.of(name, "--lake", uri));
       command.addAll(List.of(arguments));
-      Launcher.runScriptWithJavaOptions(Launcher.SCRIPT, listAllJavaOptions(), command).requireSuccess(name);
+      Launcher.runScriptWithJavaOptions(Launcher.SCRIPT, listAllJavaOptions(), command)
+          .requireSuccess(name);
     }
   }
 

@@ -125,8 +125,13 @@ abstract class RollingUpgradeContract {
         Launcher.runScript(
             next.script(), "backup", "--lake", cluster.getLakeDirectory(), "--to", backup);
     assertThat(result.exitCode()).as("%s", result).isZero();
-    return Launcher.runScript(earlierScript,
-        "restore", "--from", backup, "--lake", cluster.getDirectory().resolve(name + "-lake"));
+    return Launcher.runScript(
+        earlierScript,
+        "restore",
+        "--from",
+        backup,
+        "--lake",
+        cluster.getDirectory().resolve(name + "-lake"));
   }
 
   private JsonNode getStatusField(String name) {
