@@ -2,6 +2,7 @@ package io.snaproll.node.process;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNullElse;
 
 import io.netty.util.ResourceLeakDetector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -276,7 +277,10 @@ public final class NodeProcess {
 
   /** A node whose invariants may be broken must not answer another query. */
   private static void halt(Throwable failure) {
-    LOG.error("Stopping the node: {}", failure.getMessage(), failure);
+    LOG.error(
+        "Stopping the node: {}",
+        requireNonNullElse(failure.getMessage(), failure.toString()),
+        failure);
     Runtime.getRuntime().halt(1);
   }
 }
