@@ -29,6 +29,9 @@ final class DayExporter {
 
   private static final long MAX_BUFFERED_BYTES = 48 << 20;
 
+  /** For the writers themselves: the rows of a read arrive in any order of its days. */
+  private static final long MAX_WRITER_BYTES = 16 << 20;
+
   /** Keeps the snapshot readable. It is called before each read. */
   interface SnapshotLease {
     void renew() throws IOException;
@@ -62,9 +65,13 @@ final class DayExporter {
   void writeMissingDays() throws IOException {
     List<Day> group = new ArrayList<>();
     long rowCount = 0;
+    long maxDayCount = MAX_WRITER_BYTES / RowFileWriter.estimateFixedBytes(state.rows());
     for (Day day : state.days()) {
       boolean isMissing = table.findFiles(day) == null;
-      if (!isMissing || day.epochDay() == null || rowCount + day.rowCount() > READ_ROW_COUNT) {
+      if (!isMissing
+          || day.epochDay() == null
+          || group.size() >= maxDayCount
+          || rowCount + day.rowCount() > READ_ROW_COUNT) {
         writeDays(group, rowCount);
         group.clear();
         rowCount = 0;

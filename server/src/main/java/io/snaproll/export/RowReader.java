@@ -7,6 +7,7 @@ import io.snaproll.access.Caller;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.iceberg.DayFile.Day;
+import io.snaproll.lake.iceberg.Days;
 import io.snaproll.query.coordinate.Answer;
 import io.snaproll.query.coordinate.ServeService;
 import io.snaproll.query.execute.ResultRows;
@@ -40,7 +41,7 @@ final class RowReader {
   static final Caller CALLER = new Caller(AccessRole.ADMIN, "iceberg", null);
 
   /** The days of a table at one snapshot, in ascending order, with the rows without a time last. */
-  record TableState(long snapshotId, View rows, List<Day> days) {}
+  record TableState(long snapshotId, View rows, Days days) {}
 
   /** A closed interval of the time column. */
   record TimeRange(long first, long last) {}
@@ -69,7 +70,7 @@ final class RowReader {
       View rows = parseExport(tableName + "?snapshot=" + answer.snapshotId()).view();
       List<Day> days = new ArrayList<>();
       visitRows(answer, (result, row) -> days.add(convertDay(rows, query.view(), result, row)));
-      return new TableState(answer.snapshotId(), rows, List.copyOf(days));
+      return new TableState(answer.snapshotId(), rows, Days.copyOf(days));
     }
   }
 

@@ -2,6 +2,7 @@ package io.snaproll.export;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.snaproll.cluster.Proposer;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
@@ -12,7 +13,7 @@ import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.datafile.RowFileWriter;
 import io.snaproll.lake.iceberg.CurrentTable;
-import io.snaproll.lake.iceberg.CurrentTable.SnapshotFiles;
+import io.snaproll.lake.iceberg.CurrentTable.SnapshotDays;
 import io.snaproll.runtime.Environment;
 import io.snaproll.schema.View;
 import java.io.IOException;
@@ -22,7 +23,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,22 +75,22 @@ final class TablePublisher {
     // Another node may have published a later snapshot. After a failure, this one may have expired.
     TableState previous = table.beginRound() ? newest : null;
     newest = null;
-    NavigableMap<Long, SnapshotFiles> filesBySnapshotId = new TreeMap<>();
+    NavigableMap<Long, SnapshotDays> daysBySnapshotId = new TreeMap<>();
     boolean hasAllTags = true;
     for (Hold tag : tags) {
-      hasAllTags &= tryExportTag(tag.snapshotId(), filesBySnapshotId);
+      hasAllTags &= tryExportTag(tag.snapshotId(), daysBySnapshotId);
     }
-    taggedStates.keySet().retainAll(filesBySnapshotId.keySet());
+    taggedStates.keySet().retainAll(daysBySnapshotId.keySet());
     List<Hold> exportedTags =
-        tags.stream().filter(tag -> filesBySnapshotId.containsKey(tag.snapshotId())).toList();
+        tags.stream().filter(tag -> daysBySnapshotId.containsKey(tag.snapshotId())).toList();
     TableState current = refreshes || previous == null ? readNewest(previous) : previous;
-    if (!filesBySnapshotId.isEmpty() && filesBySnapshotId.lastKey() >= current.snapshotId()) {
-      current = requireNonNull(taggedStates.get(filesBySnapshotId.lastKey()));
+    if (!daysBySnapshotId.isEmpty() && daysBySnapshotId.lastKey() >= current.snapshotId()) {
+      current = requireNonNull(taggedStates.get(daysBySnapshotId.lastKey()));
     }
     try (var pin = new ExportPin(context.environment, context.proposer, current.snapshotId())) {
-      filesBySnapshotId.put(current.snapshotId(), exportDays(current, pin));
+      daysBySnapshotId.put(current.snapshotId(), exportDays(current, pin));
     }
-    table.finishRound(new CurrentTable.Content(filesBySnapshotId, exportedTags));
+    table.finishRound(new CurrentTable.Content(daysBySnapshotId, exportedTags));
     newest = current;
     publishedTags = hasAllTags ? tags : exportedTags;
   }
@@ -106,7 +106,7 @@ final class TablePublisher {
         previous != null
             && latest.totalRowCount() == newestEventCount
             && previous.days().equals(state.days())
-            && previous.days().stream().allMatch(day -> table.findFiles(day) != null);
+            && Iterables.all(previous.days(), day -> table.findFiles(day) != null);
     newestEventCount = latest.totalRowCount();
     return isUnchanged ? requireNonNull(previous) : state;
   }
@@ -115,7 +115,7 @@ final class TablePublisher {
    * Leaves out a snapshot that has no current rows, or has them by another time column. Returns
    * false if it cannot be read yet, as while it is rebuilt.
    */
-  private boolean tryExportTag(long snapshotId, Map<Long, SnapshotFiles> filesBySnapshotId)
+  private boolean tryExportTag(long snapshotId, Map<Long, SnapshotDays> daysBySnapshotId)
       throws IOException {
     try {
       TableState state = taggedStates.get(snapshotId);
@@ -125,7 +125,7 @@ final class TablePublisher {
       if (snapshotId > 0
           && findTimeFieldId(state.rows()) == findTimeFieldId(rows)
           && state.rows().tables().getFirst().id() == rows.tables().getFirst().id()) {
-        filesBySnapshotId.put(snapshotId, exportDays(state, () -> {}));
+        daysBySnapshotId.put(snapshotId, exportDays(state, () -> {}));
         taggedStates.put(snapshotId, state);
       }
       return true;
@@ -145,14 +145,10 @@ final class TablePublisher {
     return RowFileWriter.listFields(view).get(requireNonNull(view.findRowKey()).timeIndex()).id();
   }
 
-  private SnapshotFiles exportDays(TableState state, DayExporter.SnapshotLease lease)
+  private SnapshotDays exportDays(TableState state, DayExporter.SnapshotLease lease)
       throws IOException {
     new DayExporter(context.reader, table, state, context.environment.nextRandomLong(), lease)
         .writeMissingDays();
-    return new SnapshotFiles(
-        state.rows(),
-        state.days().stream()
-            .flatMap(day -> requireNonNull(table.findFiles(day)).stream())
-            .collect(Collectors.toUnmodifiableSet()));
+    return new SnapshotDays(state.rows(), state.days());
   }
 }

@@ -23,7 +23,7 @@ class ShutdownHookTest {
           .start(
               () -> {
                 while (mainThread.getState() != Thread.State.WAITING) {
-                  Thread.yield();
+                  Thread.onSpinWait();
                 }
                 System.out.println(WAITING);
               });

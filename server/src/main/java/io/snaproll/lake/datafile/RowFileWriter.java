@@ -14,6 +14,7 @@ import java.util.function.IntFunction;
 public final class RowFileWriter {
   private static final long MAX_ROW_GROUP_BYTES = 8 << 20;
   private static final int CELL_BYTES = 16;
+  private static final int COLUMN_BYTES = 1 << 10;
   private static final int INITIAL_FILE_BYTES = 4 << 10;
   private static final byte[] NO_TEXT = {};
 
@@ -58,6 +59,11 @@ public final class RowFileWriter {
       openColumns.add(new OpenColumn(field.column.type().isVarchar()));
     }
     file = new ParquetOutput(columns, INITIAL_FILE_BYTES);
+  }
+
+  /** Returns the heap of a writer of {@code rows} beyond {@link #estimateHeapBytes}. */
+  public static long estimateFixedBytes(View rows) {
+    return 2L * INITIAL_FILE_BYTES + (long) COLUMN_BYTES * rows.dimensions().size();
   }
 
   /** Returns one field for each dimension of a view of current rows. */

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -39,15 +40,19 @@ final class CurrentMetadata {
    * Each snapshot has the columns of its time, and overwrites the days in which it differs from the
    * one before.
    */
-  void writeVersion(TableVersions versions, int version, CurrentTable.Content content)
+  void writeVersion(
+      TableVersions versions,
+      int version,
+      CurrentTable.Content content,
+      Function<Days, Set<DayFile>> fileLister)
       throws IOException {
     String identity = tableKey + "/" + rows.tables().getFirst().id();
     try (var writer =
         new VersionWriter(lake, versions, version, identity, schema, List.of(spec), Map.of())) {
       Set<DayFile> previous = Set.of();
-      for (Map.Entry<Long, CurrentTable.SnapshotFiles> snapshot :
-          content.filesBySnapshotId().entrySet()) {
-        Set<DayFile> files = snapshot.getValue().files();
+      for (Map.Entry<Long, CurrentTable.SnapshotDays> snapshot :
+          content.daysBySnapshotId().entrySet()) {
+        Set<DayFile> files = fileLister.apply(snapshot.getValue().days());
         Set<DayFile> removed = Sets.difference(previous, files);
         Set<DayFile> added = Sets.difference(files, previous);
         writer.addSnapshot(

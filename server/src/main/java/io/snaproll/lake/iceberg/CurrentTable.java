@@ -1,5 +1,7 @@
 package io.snaproll.lake.iceberg;
 
+import static java.util.Objects.requireNonNull;
+
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.iceberg.DayFile.Day;
@@ -34,11 +36,11 @@ public final class CurrentTable {
   /** Each version may rewrite every day, so this bounds the copies of a table. */
   private static final long GRACE_MILLIS = Duration.ofMinutes(15).toMillis();
 
-  /** One snapshot's files, and the view whose columns they have. */
-  public record SnapshotFiles(View rows, Set<DayFile> files) {}
+  /** One snapshot's days, and the view whose columns their files have. */
+  public record SnapshotDays(View rows, Days days) {}
 
   /** A version. The last snapshot is the current one, and each tag names one of them. */
-  public record Content(NavigableMap<Long, SnapshotFiles> filesBySnapshotId, List<Hold> tags) {}
+  public record Content(NavigableMap<Long, SnapshotDays> daysBySnapshotId, List<Hold> tags) {}
 
   private record Write(Day day, long writeId) {}
 
@@ -53,6 +55,7 @@ public final class CurrentTable {
   private Map<Day, List<DayFile>> completeDays = new HashMap<>();
   private int lastVersion;
   private @Nullable Content published;
+  private Set<DayFile> publishedFiles = Set.of();
   private Set<String> publishedKeys = Set.of();
 
   public CurrentTable(Lake lake, String tableName, LongSupplier monotonicMillis) {
@@ -121,6 +124,12 @@ public final class CurrentTable {
     return completeDays.get(day);
   }
 
+  private Set<DayFile> collectFiles(Days days) {
+    Set<DayFile> dayFiles = new HashSet<>();
+    days.forEach(day -> dayFiles.addAll(requireNonNull(findFiles(day))));
+    return dayFiles;
+  }
+
   public DayFile putFile(Day day, long writeId, int partIndex, long rowCount, byte[] content)
       throws IOException {
     DayFile file = new DayFile(day, writeId, partIndex, rowCount, content.length);
@@ -140,17 +149,21 @@ public final class CurrentTable {
 
   /** Writes a version unless the last has {@code content}, and deletes what no reader needs. */
   public void finishRound(Content content) throws IOException {
-    if (!content.equals(published)) {
-      View rows = content.filesBySnapshotId().lastEntry().getValue().rows();
-      new CurrentMetadata(lake, tableKey, rows).writeVersion(versions, lastVersion + 1, content);
+    Set<DayFile> usedFiles = new HashSet<>();
+    content.daysBySnapshotId().values().forEach(used -> usedFiles.addAll(collectFiles(used.days)));
+    if (!content.equals(published) || !usedFiles.equals(publishedFiles)) {
+      View rows = content.daysBySnapshotId().lastEntry().getValue().rows();
+      new CurrentMetadata(lake, tableKey, rows)
+          .writeVersion(versions, lastVersion + 1, content, this::collectFiles);
       lastVersion++;
       publishedKeys = versions.listKeys(lastVersion);
       published = content;
+      publishedFiles = usedFiles;
     }
     long nowMillis = monotonicMillis.getAsLong();
     versions.deleteVersions(expiry.recordVersion(lastVersion, nowMillis));
     Set<DayFile> unusedFiles = new HashSet<>(files);
-    content.filesBySnapshotId().values().forEach(used -> unusedFiles.removeAll(used.files()));
+    unusedFiles.removeAll(usedFiles);
     unusedSinceMillis.keySet().retainAll(unusedFiles);
     Set<Integer> discardedIds = lake.catalog().getVersions().listDiscardedViewIds();
     for (DayFile file : unusedFiles) {
