@@ -39,6 +39,7 @@ BEGIN
     ('current_role', 'principal', 'name', 'STABLE'),
     ('current_user', 'principal', 'name', 'STABLE'),
     ('session_user', 'principal', 'name', 'STABLE'),
+    ('user', 'principal', 'name', 'STABLE'),
     ('version', 'version', 'text', 'STABLE'),
     ('snapshot_id', 'snapshot_id', 'bigint', 'STABLE')
   LOOP

@@ -8,6 +8,7 @@ import io.snaproll.schema.syntax.StatementText;
 import io.snaproll.schema.syntax.SyntaxException;
 import io.snaproll.schema.syntax.Token;
 import io.snaproll.schema.syntax.TokenReader;
+import io.snaproll.schema.syntax.ValueKeywords;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -125,6 +126,17 @@ final class DdlReader {
     } while (tokens.accept(","));
     tokens.expect(")");
     return options;
+  }
+
+  /** Refuses a name in a new statement that a query could not use, unless it has quotes. */
+  static void requireNoValueKeyword(StatementText statement) {
+    List<Token> tokens = statement.tokens();
+    for (int i = 1; i < tokens.size(); i++) {
+      if (ValueKeywords.contains(tokens.get(i)) && !tokens.get(i - 1).is(".")) {
+        throw new SchemaException(
+            "name %s is a reserved word; put it in double quotes".formatted(tokens.get(i).text()));
+      }
+    }
   }
 
   static void requireDistinct(Stream<String> names) {

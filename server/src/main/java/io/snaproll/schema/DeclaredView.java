@@ -72,8 +72,7 @@ final class DeclaredView {
                             ids.viewId,
                             name,
                             plan,
-                            Suppliers.memoize(
-                                () -> CompilerThread.runCompiler(weakDeclaration::get)))));
+                            () -> CompilerThread.runCompiler(weakDeclaration::get))));
   }
 
   private DeclaredView(DeclaredView original, String name, int schemaVersion) {

@@ -92,6 +92,11 @@ final class Expressions {
     return createCall(Operator.CAST, value, new TypeName(name, modifiers, false));
   }
 
+  /** Returns whether {@link #createCast} has added a cast, which the text does not have. */
+  static boolean isImplicitCast(Call cast) {
+    return CharSequence.compare(cast.getSource(), cast.getOperand(0).getSource()) == 0;
+  }
+
   /** Returns a constant of that type. */
   static Expression createAnyValue(ColumnType type) {
     return switch (type.kind()) {

@@ -6,6 +6,39 @@ import org.jspecify.annotations.Nullable;
 
 /** The syntax tree of a view's query, whose names are not resolved. Immutable. */
 sealed interface QuerySyntax extends Expression.Subquery.Query {
+  /** Returns whether an output is neither a column nor has an alias. */
+  default boolean hasUnnamedCall() {
+    return switch (this) {
+      case With with -> with.body().hasUnnamedCall();
+      case Union union -> union.inputs().getFirst().hasUnnamedCall();
+      case Select select ->
+          select.outputs().stream()
+              .anyMatch(out -> out.alias() == null && out.expression() instanceof Expression.Call);
+    };
+  }
+
+  /**
+   * Returns a query that selects TRUE if this one has its row. Returns null unless this one has
+   * HAVING and no GROUP BY.
+   */
+  default @Nullable QuerySyntax findHavingTest() {
+    return switch (this) {
+      case With with -> {
+        QuerySyntax test = with.body().findHavingTest();
+        yield test == null ? null : new With(with.definitions(), test);
+      }
+      case Select select when select.having() != null && select.groups().isEmpty() ->
+          new Select(
+              false,
+              List.of(new Output(Expressions.TRUE, null)),
+              select.from(),
+              select.filter(),
+              List.of(),
+              select.having());
+      default -> null;
+    };
+  }
+
   /** {@code expression} may be a {@link Name} that stands for all columns. */
   record Output(Expression expression, @Nullable String alias) {}
 

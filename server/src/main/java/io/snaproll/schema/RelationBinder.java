@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,8 @@ final class RelationBinder {
   }
 
   private record Rows(Relation relation, Namespace names) {}
+
+  private static final String USING_PREFIX = "USING (";
 
   final TermCompiler terms;
   final NameBindings bindings = new NameBindings();
@@ -58,7 +61,18 @@ final class RelationBinder {
         statement.header().options(),
         relation,
         terms.isPortable() && parents.stream().allMatch(ViewDeclaration::isPortable),
-        parents);
+        parents,
+        Stream.concat(
+                terms.getFormerRules().stream(),
+                parents.stream().flatMap(parent -> parent.formerRules().stream()))
+            .distinct()
+            .toList());
+  }
+
+  /** Returns whether {@code condition} is the equality of a column of USING. */
+  static boolean isUsingCondition(Expression condition) {
+    return condition.isCallOf(Operator.EQUAL)
+        && condition.getSource().toString().startsWith(USING_PREFIX);
   }
 
   static NameBindings findNameBindings(QuerySyntax query, Catalog catalog, TermCompiler terms) {
@@ -85,6 +99,14 @@ final class RelationBinder {
         });
   }
 
+  /** Binds a query whose columns an enclosing one may name. */
+  private Relation bindNamedQuery(QuerySyntax query) {
+    if (query.hasUnnamedCall()) {
+      terms.markUnportable(); // DuckDB names such an output by its text.
+    }
+    return bindQuery(query);
+  }
+
   private SelectBinder openSelect(QuerySyntax.Select select) {
     Rows rows = bindFrom(select.from());
     return new SelectBinder(select, rows.relation(), rows.names(), this);
@@ -95,7 +117,7 @@ final class RelationBinder {
     Map<String, Relation> outerDefinitions = definitions;
     definitions = new HashMap<>(outerDefinitions);
     for (QuerySyntax.Subquery definition : with.definitions()) {
-      Relation relation = bindQuery(definition.query());
+      Relation relation = bindNamedQuery(definition.query());
       List<String> names = listColumnNames(relation, definition.alias());
       List<Field> fields = relation.fields();
       List<Term> values =
@@ -122,7 +144,7 @@ final class RelationBinder {
     return switch (from) {
       case QuerySyntax.Reference(String name, Alias alias) -> nameRows(resolveName(name), alias);
       case QuerySyntax.Subquery(QuerySyntax query, Alias alias) ->
-          nameRows(bindQuery(query), alias);
+          nameRows(bindNamedQuery(query), alias);
       case QuerySyntax.Join join -> bindJoin(join);
     };
   }
@@ -186,7 +208,7 @@ final class RelationBinder {
       Namespace.Entry leftEntry = leftNames.getEntry(new Name(null, name));
       List<Expression> pair =
           List.of(leftEntry.value(), rightNames.getEntry(new Name(null, name)).value());
-      conditions.add(new Call(Operator.EQUAL, pair, "USING (" + name + ")"));
+      conditions.add(new Call(Operator.EQUAL, pair, USING_PREFIX + name + ")"));
       usingEntries.add(
           new Namespace.Entry("", leftEntry.name(), mergeColumns(join, name, pair, row), false));
     }

@@ -165,6 +165,7 @@ final class SchemaCompiler {
   private void validateStatement(StatementText statement) {
     DdlLimits.checkStatement(statement);
     compileStatement(statement);
+    DdlReader.requireNoValueKeyword(statement);
     DdlReader.requireDistinct(
         Stream.concat(
             tables.stream().filter(table -> !table.isDropped()).map(Table::name),

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import io.snaproll.schema.ViewPlan.Field;
+import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Name;
+import io.snaproll.schema.syntax.Expression.Slot;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -43,6 +45,10 @@ final class Scope {
     return columns;
   }
 
+  List<Field> fields() {
+    return fields;
+  }
+
   List<TextType> textTypes() {
     return Lists.transform(fields, Field::textType);
   }
@@ -58,6 +64,11 @@ final class Scope {
 
   boolean hasColumn(String name) {
     return Column.findIndexInAnyCase(columns, name) >= 0;
+  }
+
+  Expression resolveColumns(Expression expression) {
+    return expression.replace(
+        node -> node instanceof Name name ? new Slot(resolveColumn(name)) : null);
   }
 
   int resolveColumn(Name column) {

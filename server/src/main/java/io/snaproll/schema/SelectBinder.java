@@ -39,6 +39,9 @@ final class SelectBinder {
   private final boolean isGrouped;
   private Relation input;
 
+  /** In a subquery without GROUP BY, the outputs that precede its hidden keys; otherwise 0. */
+  private int scalarOutputCount;
+
   SelectBinder(QuerySyntax.Select select, Relation input, Namespace names, RelationBinder queries) {
     this.select = select;
     this.input = input;
@@ -73,10 +76,6 @@ final class SelectBinder {
   }
 
   Relation bindSelect() {
-    if (select.outputs().stream()
-        .anyMatch(output -> output.alias() == null && output.expression() instanceof Call)) {
-      terms.markUnportable(); // DuckDB names such an output by its text.
-    }
     filters.addAll(Expressions.splitConditions(names.resolveNames(select.filter())));
     return finishSelect(bindClauses(keys.isEmpty()));
   }
@@ -109,6 +108,9 @@ final class SelectBinder {
     }
     SubqueryBinder.KeyedRows rows = outer.findKeys(input, correlations);
     input = rows.relation();
+    if (isScalar) {
+      scalarOutputCount = outputs.size();
+    }
     List<Expression> constantKeys =
         isScalar && correlations.isEmpty() ? List.of(Expressions.TRUE) : List.of();
     for (Expression key : Iterables.concat(rows.innerKeys(), constantKeys)) {
@@ -155,8 +157,9 @@ final class SelectBinder {
       return createSelect(subqueries, filter, outputs);
     }
     List<Expression> values =
-        outputs.stream()
-            .map(output -> keys.contains(output) ? toKeySlot(output) : replaceInputs(output))
+        IntStream.range(0, outputs.size())
+            .mapToObj(
+                i -> isKeyOutput(i) ? toKeySlot(outputs.get(i)) : replaceInputs(outputs.get(i)))
             .toList();
     List<Expression> having =
         Expressions.splitConditions(
@@ -165,6 +168,17 @@ final class SelectBinder {
     SubqueryBinder groupSubqueries =
         openSubqueries(createGroup(subqueries, filter, canBeEmpty), having, this::replaceInputs);
     return createSelect(groupSubqueries, replaceInFilters(groupSubqueries, having), values);
+  }
+
+  /** A hidden key is NULL over an empty input, so it cannot stand for an equal constant. */
+  private boolean isKeyOutput(int outputIndex) {
+    Expression output = outputs.get(outputIndex);
+    return keys.contains(output)
+        && (outputIndex >= scalarOutputCount
+            || !Expressions.isConstant(output)
+            || terms.applyFormerRule(
+                "the constant %s in a subquery with HAVING and no GROUP BY"
+                    .formatted(output.getSource())));
   }
 
   /**

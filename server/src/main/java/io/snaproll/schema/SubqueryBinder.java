@@ -10,6 +10,7 @@ import io.snaproll.schema.syntax.Expression.Call;
 import io.snaproll.schema.syntax.Expression.Name;
 import io.snaproll.schema.syntax.Expression.NullLiteral;
 import io.snaproll.schema.syntax.Expression.Slot;
+import io.snaproll.schema.syntax.Expression.StringLiteral;
 import io.snaproll.schema.syntax.Operator;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -105,7 +106,12 @@ final class SubqueryBinder {
             return joinDistinctKeys(
                 JoinType.LEFT, bindSubquery(((Call) node).getOperand(0)), List.of());
           }
-          return node.isCallOf(Operator.IN_SUBQUERY)
+          if (node.isCallOf(Operator.IN_ENCLOSED_SUBQUERY)
+              && terms.applyFormerRule("the double parentheses of " + node.getSource())) {
+            return replaceSubqueries(
+                new Call(Operator.IN, ((Call) node).operands(), node.getSource()));
+          }
+          return node.isCallOf(Operator.IN_SUBQUERY) || node.isCallOf(Operator.IN_ENCLOSED_SUBQUERY)
               ? replaceMembership((Call) node, JoinType.LEFT)
               : null;
         });
@@ -128,13 +134,26 @@ final class SubqueryBinder {
               .filter(pair -> Expressions.findSlots(pair.getLast()).nextSetBit(0) >= innerCount)
               .forEach(
                   pair -> {
-                    innerKeys.add(pair.getFirst());
+                    innerKeys.add(adaptLiteral(pair.getFirst(), pair.getLast(), fields));
                     outerKeys.add(Expressions.shiftSlots(pair.getLast(), -innerCount));
                   });
     }
     return innerKeys.size() == conditions.size()
         ? new KeyedRows(inner, innerKeys, outerKeys)
         : joinOuterValues(inner, conditions);
+  }
+
+  /** As a key, a literal is a column, which no longer takes the type of the other operand. */
+  private Expression adaptLiteral(Expression key, Expression other, List<Field> fields) {
+    return key instanceof StringLiteral(String text)
+            && text.endsWith(" ")
+            && other instanceof Slot(int index)
+            && fields.get(index).textType().isChar()
+            && !terms.applyFormerRule(
+                "the comparison of %s with a CHAR(n) of the enclosing query"
+                    .formatted(key.getSource()))
+        ? new StringLiteral(TextFunctions.trimPadding(text))
+        : key;
   }
 
   private KeyedRows joinOuterValues(Relation inner, List<Expression> conditions) {
@@ -202,7 +221,11 @@ final class SubqueryBinder {
   }
 
   private Subquery bindSubquery(Expression node) {
-    return queries.bindSubquery((QuerySyntax) ((Expression.Subquery) node).query(), this);
+    return queries.bindSubquery(getQuery(node), this);
+  }
+
+  private static QuerySyntax getQuery(Expression subquery) {
+    return (QuerySyntax) ((Expression.Subquery) subquery).query();
   }
 
   private Subquery bindColumn(Expression node) {
@@ -218,7 +241,8 @@ final class SubqueryBinder {
     Expression value = replaceSubqueries(call.getOperand(0));
     Subquery subquery = bindColumn(call.getOperand(1));
     if (subquery.emptyValue() != null) {
-      return Expressions.createCall(Operator.EQUAL, value, joinValue(subquery, call));
+      Expression isEqual = Expressions.createCall(Operator.EQUAL, value, joinValue(subquery, call));
+      return type == JoinType.INNER ? isEqual : addHavingTest(isEqual, call);
     }
     Expression isEqual =
         new Call(
@@ -249,6 +273,20 @@ final class SubqueryBinder {
         new Call(Operator.OR, unknownCases, call.getSource()),
         new NullLiteral(),
         new BooleanLiteral(false));
+  }
+
+  /** Where HAVING removes the only row of a subquery, IN is false although its value is NULL. */
+  private Expression addHavingTest(Expression isEqual, Call membership) {
+    QuerySyntax test = getQuery(membership.getOperand(1)).findHavingTest();
+    if (test == null
+        || terms.applyFormerRule("HAVING without GROUP BY in " + membership.getSource())) {
+      return isEqual;
+    }
+    Expression hasRow = joinValue(queries.bindSubquery(test, this), membership);
+    return new Call(
+        Operator.AND,
+        List.of(Expressions.createCall(Operator.IS_TRUE, hasRow), isEqual),
+        membership.getSource());
   }
 
   /** Returns whether the subquery has a row that passes {@code conditions}. */

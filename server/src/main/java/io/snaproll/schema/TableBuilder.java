@@ -120,6 +120,9 @@ final class TableBuilder {
     List<Check> added = new ArrayList<>();
     for (DeclaredCheck declared : declaredChecks) {
       Check check = compiler.compileCheck(declared.condition());
+      if (script.isNew()) {
+        requirePostgresTypes(declared.condition(), compiler.scope);
+      }
       List<Integer> indexes = check.source().columnIndexes().stream().distinct().toList();
       String columnName = indexes.size() == 1 ? columns.get(indexes.getFirst()).name() : "";
       added.add(
@@ -134,6 +137,14 @@ final class TableBuilder {
     }
     checks.addAll(added);
     return added;
+  }
+
+  private void requirePostgresTypes(Expression condition, Scope scope) {
+    PostgresTypes types = new PostgresTypes(new TermCompiler(script.zones(), script.ddlVersion()));
+    var _ = types.inferType(scope.resolveColumns(condition), scope.fields());
+    if (!types.listDifferences().isEmpty()) {
+      throw new SchemaException(types.listDifferences().getFirst());
+    }
   }
 
   private ExpressionCompiler createCompiler(List<Column> scopeColumns, int ddlVersion) {

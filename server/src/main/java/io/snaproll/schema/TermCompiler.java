@@ -9,7 +9,9 @@ import io.snaproll.schema.syntax.Expression.NullLiteral;
 import io.snaproll.schema.syntax.Expression.NumberLiteral;
 import io.snaproll.schema.syntax.Expression.Slot;
 import io.snaproll.schema.syntax.Operator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the expressions and aggregates of a {@link Relation} their types. One thread uses it. */
@@ -27,9 +29,15 @@ final class TermCompiler {
   private final ZoneResolver zones;
   private final int ddlVersion;
   private boolean isPortable = true;
-  private @Nullable CharSequence narrowNullIfSql;
+  private final boolean hasFormerRules;
+  private final Set<String> formerRules = new LinkedHashSet<>();
 
   TermCompiler(ZoneResolver zones, int ddlVersion) {
+    this(zones, ddlVersion, ddlVersion < SchemaDefinition.RELEASE_5_DDL_VERSION);
+  }
+
+  private TermCompiler(ZoneResolver zones, int ddlVersion, boolean hasFormerRules) {
+    this.hasFormerRules = hasFormerRules;
     this.zones = zones;
     this.ddlVersion = ddlVersion;
   }
@@ -47,16 +55,24 @@ final class TermCompiler {
     isPortable = false;
   }
 
+  /** Returns a compiler for which {@link #applyFormerRule} is always false. */
+  TermCompiler withoutFormerRules() {
+    return new TermCompiler(zones, ddlVersion, false);
+  }
+
   /**
-   * Refuses a NULLIF of an integer and a decimal among the terms so far. It is an integer, as
-   * stored DDL needs, where PostgreSQL's is a decimal, so a quotient of it would be truncated.
+   * Returns whether a form keeps the meaning, unlike PostgreSQL's, that it has before DDL version
+   * 4, and then records its {@code description}.
    */
-  void requirePostgresTypes() {
-    if (narrowNullIfSql != null) {
-      throw new SchemaException(
-          "%s compares an integer with a decimal; cast the integer with ::numeric for a decimal result, or compare it with an integer"
-              .formatted(narrowNullIfSql));
+  boolean applyFormerRule(String description) {
+    if (hasFormerRules) {
+      formerRules.add(description);
     }
+    return hasFormerRules;
+  }
+
+  Set<String> getFormerRules() {
+    return formerRules;
   }
 
   Row openRow(List<Field> fields) {
@@ -151,17 +167,7 @@ final class TermCompiler {
       }
     }
 
-    private boolean isNarrowNullIf(Expression node) {
-      return node instanceof Call call
-          && call.operator() == Operator.NULLIF
-          && compiler.compileValue(call.getOperand(1)).type().kind() == ColumnType.Kind.DECIMAL
-          && compiler.compileValue(call.getOperand(0)).type().isInteger();
-    }
-
     private Term createTerm(Expression expression, TypedExpression value) {
-      if (narrowNullIfSql == null && expression.contains(this::isNarrowNullIf)) {
-        narrowNullIfSql = expression.getSource();
-      }
       isPortable &= !compiler.padding.hasTrimmedText() && ExpressionCompiler.isPortable(expression);
       TextType textType = compiler.padding.findType(value.formula());
       return new Term(

@@ -10,20 +10,25 @@ import io.snaproll.schema.syntax.Expression.Call;
 import io.snaproll.schema.syntax.Expression.Slot;
 import io.snaproll.schema.syntax.Expression.StringLiteral;
 import io.snaproll.schema.syntax.Operator;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows the amounts of views that have a {@code unit_column} through a view on them, and refuses
- * one that adds amounts of different units. One thread uses it.
+ * Finds the unit of each amount of a view, from its {@code unit_column}, its conversions and the
+ * amounts of its parents, and lists where it combines amounts of different units. Immutable once it
+ * is constructed, which needs the stack of a {@link CompilerThread}.
  */
 final class UnitLineage {
   /**
@@ -52,38 +57,95 @@ final class UnitLineage {
   }
 
   private final IdentityHashMap<Relation, ViewDeclaration> parents = new IdentityHashMap<>();
+  private final IdentityHashMap<ViewDeclaration, UnitLineage> ancestors;
+  private final Set<String> violations = new LinkedHashSet<>();
 
-  private UnitLineage(ViewDeclaration view) {
+  /** By the index among all columns. */
+  private final Map<Integer, Unit> outputUnits;
+
+  private final int unitColumnIndex;
+
+  UnitLineage(ViewDeclaration view) {
+    this(view, new IdentityHashMap<>());
+  }
+
+  private UnitLineage(
+      ViewDeclaration view, IdentityHashMap<ViewDeclaration, UnitLineage> ancestors) {
+    this.ancestors = ancestors;
     view.parents().forEach(parent -> parents.put(parent.relation(), parent));
+    ViewOutputs outputs = new ViewOutputs(view.relation());
+    outputUnits = new HashMap<>(findUnits(view.relation()));
+    List<Integer> dimensions = outputs.dimensionIndexes();
+    List<String> names = dimensions.stream().map(i -> outputs.getField(i).name()).toList();
+    int optionIndex = ViewStatement.resolveOption(view.options(), ViewStatement.UNIT_OPTION, names);
+    unitColumnIndex =
+        resolveUnitColumn(outputs, optionIndex < 0 ? -1 : dimensions.get(optionIndex));
+    if (unitColumnIndex >= 0) {
+      BitSet amounts = outputs.findAmounts();
+      if (optionIndex >= 0) {
+        amounts.or(outputs.findDimensionAmounts());
+      }
+      Unit unit = new Unit(Set.of(new Slot(unitColumnIndex)));
+      amounts.stream().forEach(index -> outputUnits.putIfAbsent(index, unit));
+      outputUnits.remove(unitColumnIndex);
+    }
   }
 
   /**
    * Returns the index among all columns of the view's unit, or -1. Without the option, it is the
    * dimension that has the unit of its parents' amounts.
    */
-  static int resolveUnitColumn(ViewDeclaration view) {
-    ViewOutputs outputs = new ViewOutputs(view.relation());
-    List<Integer> dimensions = outputs.dimensionIndexes();
-    List<String> names = dimensions.stream().map(i -> outputs.getField(i).name()).toList();
-    int optionIndex = ViewStatement.resolveOption(view.options(), ViewStatement.UNIT_OPTION, names);
-    int unitIndex = optionIndex < 0 ? -1 : dimensions.get(optionIndex);
-    Map<Integer, Unit> units = new UnitLineage(view).findUnits(view.relation());
-    for (int index : outputs.measureIndexes()) {
-      Unit unit = units.get(index);
+  int getUnitColumnIndex() {
+    return unitColumnIndex;
+  }
+
+  /** Returns a message for each mix of units, including those of the parents. */
+  List<String> listViolations() {
+    return List.copyOf(violations);
+  }
+
+  /**
+   * Returns null unless the column is an amount. {@code unitDimensionIndex} is that of {@link
+   * #getUnitColumnIndex} among the dimensions.
+   */
+  @Nullable ColumnUnit findColumnUnit(int columnIndex, int unitDimensionIndex) {
+    Unit unit = outputUnits.get(columnIndex);
+    if (unit == null) {
+      return null;
+    }
+    if (unit.values().contains(new Slot(unitColumnIndex))) {
+      return new ColumnUnit.Dimension(unitDimensionIndex);
+    }
+    return unit.values().stream()
+        .flatMap(value -> Stream.ofNullable(Expressions.findText(value)))
+        .min(Comparator.naturalOrder())
+        .<ColumnUnit>map(ColumnUnit.Constant::new)
+        .orElseGet(ColumnUnit.Unknown::new);
+  }
+
+  /** A query combines the measures of several rows, so only a dimension may lose its unit. */
+  private int resolveUnitColumn(ViewOutputs outputs, int optionIndex) {
+    int unitIndex = optionIndex;
+    boolean hasMeasures = !outputs.measureIndexes().isEmpty();
+    for (int index : hasMeasures ? outputs.measureIndexes() : outputs.dimensionIndexes()) {
+      Unit unit = outputUnits.get(index);
       if (unit == null || unit.isConstant()) {
         continue;
       }
-      unitIndex =
-          (unitIndex < 0 ? dimensions.stream() : Stream.of(unitIndex))
+      Optional<Integer> match =
+          (unitIndex < 0 ? outputs.dimensionIndexes().stream() : Stream.of(unitIndex))
               .filter(dimension -> unit.values().contains(new Slot(dimension)))
-              .findFirst()
-              .orElseThrow(() -> createError(outputs.getField(index).name()));
+              .findFirst();
+      unitIndex = match.orElse(unitIndex);
+      if (match.isEmpty() && hasMeasures) {
+        addViolation(outputs.getField(index).name());
+      }
     }
     return unitIndex;
   }
 
-  private static SchemaException createError(CharSequence sql) {
-    return new SchemaException(
+  private void addViolation(CharSequence sql) {
+    violations.add(
         sql
             + " would add amounts of different units. Keep the unit_column of the view that they"
             + " come from, as this view's own; or convert them, as in convert_unit(amount, rate,"
@@ -112,14 +174,14 @@ final class UnitLineage {
     };
   }
 
-  private static Map<Integer, Unit> findParentUnits(ViewDeclaration parent) {
-    int unitIndex = resolveUnitColumn(parent);
-    if (unitIndex < 0) {
-      return new UnitLineage(parent).findUnits(parent.relation());
+  private Map<Integer, Unit> findParentUnits(ViewDeclaration parent) {
+    UnitLineage lineage = ancestors.get(parent);
+    if (lineage == null) {
+      lineage = new UnitLineage(parent, ancestors);
+      ancestors.put(parent, lineage);
     }
-    Unit unit = new Unit(Set.of(new Slot(unitIndex)));
-    return Maps.toMap(
-        new ViewOutputs(parent.relation()).findAmounts().stream().boxed().toList(), _ -> unit);
+    violations.addAll(lineage.violations);
+    return lineage.outputUnits;
   }
 
   private Map<Integer, Unit> findSelectedUnits(Relation.Select select) {
@@ -129,7 +191,7 @@ final class UnitLineage {
     Map<Integer, Unit> units = new HashMap<>();
     for (int i = 0; i < columns.size(); i++) {
       Unit unit = findUnit(columns.get(i), inputUnits);
-      if (unit != null) {
+      if (unit != null && select.fields().get(i).type().isNumeric()) {
         units.put(i, unit.project(columns));
       }
     }
@@ -147,7 +209,7 @@ final class UnitLineage {
       if (unit != null && (aggregate == null || !aggregate.isCount())) {
         units.put(i, unit.project(keys));
         if (aggregate != null && unit.project(keys).values().isEmpty()) {
-          throw createError(aggregate.field().name());
+          addViolation(aggregate.field().name());
         }
       }
     }
@@ -200,7 +262,7 @@ final class UnitLineage {
   }
 
   /** Returns null unless {@code value} is an amount. */
-  private static @Nullable Unit findUnit(Expression value, Map<Integer, Unit> columnUnits) {
+  private @Nullable Unit findUnit(Expression value, Map<Integer, Unit> columnUnits) {
     if (!(value instanceof Call call)) {
       return value instanceof Slot(int index) ? columnUnits.get(index) : null;
     }
@@ -212,12 +274,17 @@ final class UnitLineage {
     if (call.operator() == Operator.CONVERT_UNIT) {
       return new Unit(Set.of(call.getOperand(2)));
     }
+    if (call.operator() == Operator.SCALE_AMOUNT) {
+      return findUnit(call.getOperand(0), columnUnits);
+    }
     if (units.isEmpty() || call.operator().isCondition()) {
       return null;
     }
     Unit common = units.stream().reduce(Unit::intersect).orElseThrow();
     if (units.size() > 1 && common.values().isEmpty()) {
-      throw createError(call.getSource());
+      addViolation(call.getSource());
+      // A stored view keeps its unit column when it is planned again.
+      return units.stream().filter(unit -> !unit.isConstant()).findFirst().orElse(common);
     }
     return common;
   }

@@ -1,5 +1,6 @@
 package io.snaproll.schema;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Set;
@@ -59,6 +60,8 @@ public final class View {
   private final int timeDimensionIndex;
   private final boolean hasGroupLimit;
   private final Projection output;
+  private final Supplier<DeclaredColumns> declaredColumns =
+      Suppliers.memoize(() -> DeclaredColumns.describe(this));
   private volatile boolean allowsNegativeRowCounts;
 
   private final int renameVersion;
@@ -295,10 +298,33 @@ public final class View {
 
   /** Returns the declared relation, with the {@link #dimensions} and then the {@link #measures}. */
   public Relation relation() {
-    return Relation.Select.ofNames(
-        declaration().relation(),
-        Expressions.concat(
-            Lists.transform(dimensions, Column::name), Lists.transform(measures(), Measure::name)));
+    return Relation.Select.ofNames(declaration().relation(), listColumnNames());
+  }
+
+  /** Returns the names of the dimensions, and then those of the measures. */
+  List<String> listColumnNames() {
+    return Expressions.concat(
+        Lists.transform(dimensions, Column::name), Lists.transform(measures(), Measure::name));
+  }
+
+  /** The first call binds the view's text, and blocks for a thread of its own. */
+  public DeclaredColumns getDeclaredColumns() {
+    return declaredColumns.get();
+  }
+
+  /** Returns a copy for a recompute, which has another {@link #declaration}. */
+  View withDeclaration(ViewDeclaration declaration) {
+    Query copy =
+        new Query(
+            query.sql(),
+            () -> declaration,
+            query.zoneUsage(),
+            query.scans(),
+            query.operators(),
+            query.aggregation(),
+            query.isolatingDimensions(),
+            query.textShareCount());
+    return new View(id, name, copy, layout, hasGroupLimit, renameVersion, this);
   }
 
   /** Returns the first flow into the shards. A view without a plan has no other. */

@@ -5,7 +5,6 @@ import com.google.common.primitives.Ints;
 import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Name;
 import io.snaproll.schema.syntax.Expression.NumberLiteral;
-import io.snaproll.schema.syntax.Expression.Slot;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -76,18 +75,13 @@ final class ViewCompiler {
         ddlVersion >= SchemaDefinition.GROUP_LIMIT_DDL_VERSION);
   }
 
-  private Expression resolveColumns(Expression expression) {
-    return expression.replace(
-        node -> node instanceof Name name ? new Slot(compiler.scope.resolveColumn(name)) : null);
-  }
-
   /** Requires that GROUP BY lists exactly the dimensions; it may omit a constant. */
   private void validateGroups() {
     List<Expression> dimensionKeys =
-        outputs.dimensionNodes.stream().map(this::resolveColumns).toList();
+        outputs.dimensionNodes.stream().map(compiler.scope::resolveColumns).toList();
     Set<Expression> groupKeys = new HashSet<>();
     for (Expression group : select.groups()) {
-      Expression key = resolveColumns(resolveGroup(group));
+      Expression key = compiler.scope.resolveColumns(resolveGroup(group));
       if (!dimensionKeys.contains(key)) {
         throw new SchemaException(
             "GROUP BY " + group.getSource() + " is not a dimension in the SELECT list");

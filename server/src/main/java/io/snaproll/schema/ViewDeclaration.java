@@ -10,6 +10,8 @@ import java.util.Map;
  * @param isPortable whether DuckDB gives {@code selectSql}, and that of every parent, this meaning
  *     as it was written, once its AVG is exact
  * @param parents the views that {@code selectSql} names
+ * @param formerRules the forms of the text, or of a parent's, that have the meaning of release 4
+ *     instead of PostgreSQL's
  */
 public record ViewDeclaration(
     String name,
@@ -17,8 +19,17 @@ public record ViewDeclaration(
     Map<String, String> options,
     Relation relation,
     boolean isPortable,
-    List<ViewDeclaration> parents) {
+    List<ViewDeclaration> parents,
+    List<String> formerRules) {
   ViewDeclaration withName(String newName) {
-    return new ViewDeclaration(newName, selectSql, options, relation, isPortable, parents);
+    return new ViewDeclaration(
+        newName, selectSql, options, relation, isPortable, parents, formerRules);
+  }
+
+  /** Returns the reasons, other than {@link #formerRules}, for which new DDL cannot declare it. */
+  List<String> listViolations(TermCompiler terms) {
+    PostgresTypes types = new PostgresTypes(terms);
+    var _ = types.inferTypes(relation);
+    return Expressions.concat(new UnitLineage(this).listViolations(), types.listDifferences());
   }
 }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -19,6 +20,19 @@ import java.util.stream.Collectors;
  * rank. Immutable.
  */
 final class ViewOutputs {
+  /** What a column may depend on. */
+  private enum Origin {
+    AGGREGATE,
+    /** A number of a table, through anything but a count. */
+    NUMBER,
+    /** Such a number that identifies nothing. */
+    VALUE,
+    /** Such a value, unless GROUP BY has combined the rows of its table by it. */
+    ROW_VALUE
+  }
+
+  private static final Pattern ID_NAME = Pattern.compile("(?i:(.*_)?id)|.*[a-z]I[dD]");
+
   private final Relation relation;
   private final List<Field> fields;
   private final List<Integer> dimensionIndexes = new ArrayList<>();
@@ -27,7 +41,7 @@ final class ViewOutputs {
   ViewOutputs(Relation relation) {
     this.relation = relation;
     fields = relation.fields();
-    BitSet aggregates = findDerivedColumns(relation, false);
+    BitSet aggregates = findDerivedColumns(relation, Origin.AGGREGATE);
     for (int i = 0; i < fields.size(); i++) {
       ColumnType type = fields.get(i).type();
       boolean isMeasure = aggregates.get(i) && (type.isNumeric() || type.isTemporal());
@@ -49,8 +63,19 @@ final class ViewOutputs {
 
   /** Returns the measures that have the view's unit: all but counts and times. */
   BitSet findAmounts() {
-    BitSet amounts = findDerivedColumns(relation, true);
+    BitSet amounts = findDerivedColumns(relation, Origin.NUMBER);
     dimensionIndexes.forEach(amounts::clear);
+    return amounts;
+  }
+
+  /**
+   * Returns the dimensions to which a {@code unit_column} applies: the numbers other than keys,
+   * versions and ids. Where measures are amounts, a number by which they are grouped is a category.
+   */
+  BitSet findDimensionAmounts() {
+    BitSet amounts =
+        findDerivedColumns(relation, findAmounts().isEmpty() ? Origin.VALUE : Origin.ROW_VALUE);
+    measureIndexes.forEach(amounts::clear);
     return amounts;
   }
 
@@ -59,13 +84,17 @@ final class ViewOutputs {
     return findRule(relation, new Slot(index));
   }
 
-  /** Returns the columns that depend on an aggregate, or else on a number that is no count. */
-  private static BitSet findDerivedColumns(Relation relation, boolean findsAmounts) {
+  private static BitSet findDerivedColumns(Relation relation, Origin origin) {
+    boolean findsAmounts = origin != Origin.AGGREGATE;
     List<BitSet> inputs =
-        relation.inputs().stream().map(input -> findDerivedColumns(input, findsAmounts)).toList();
+        relation.inputs().stream().map(input -> findDerivedColumns(input, origin)).toList();
     BitSet result = new BitSet();
     switch (relation) {
-      case Relation.TableRows(_, List<Field> fields) -> result.set(0, fields.size(), findsAmounts);
+      case Relation.TableRows(Table table, List<Field> fields) -> {
+        for (int i = 0; findsAmounts && i < fields.size(); i++) {
+          result.set(i, origin == Origin.NUMBER || !isIdentifier(table, i));
+        }
+      }
       case Relation.Select select -> {
         for (int i = 0; i < select.values().size(); i++) {
           result.set(i, readsAny(select.values().get(i), inputs.getFirst(), findsAmounts));
@@ -81,7 +110,9 @@ final class ViewOutputs {
         int index = 0;
         for (Relation.Term key : group.keys()) {
           // DISTINCT has no aggregate of its own, and keeps those of its input.
-          boolean isKept = findsAmounts || group.aggregates().isEmpty();
+          boolean isKept =
+              group.aggregates().isEmpty()
+                  || (origin == Origin.ROW_VALUE ? isRowValue(group, key) : findsAmounts);
           result.set(index++, isKept && readsAny(key, inputs.getFirst(), findsAmounts));
         }
         for (Aggregate aggregate : group.aggregates()) {
@@ -94,6 +125,23 @@ final class ViewOutputs {
       }
     }
     return result;
+  }
+
+  private static boolean isIdentifier(Table table, int columnIndex) {
+    return table.keyColumnIndexes().contains(columnIndex)
+        || table.versionColumnIndex() == columnIndex
+        || ID_NAME.matcher(table.columns().get(columnIndex).name()).matches();
+  }
+
+  /**
+   * Returns whether the other keys include the primary key of each table that {@code key} reads.
+   */
+  private static boolean isRowValue(Relation.Group group, Relation.Term key) {
+    FlatSelect keys =
+        FlatSelect.flatten(group.input(), List.of(), Relation.Term.listExpressions(group.keys()));
+    return Expressions.findSlots(keys.values().get(group.keys().indexOf(key))).stream()
+        .allMatch(
+            i -> Uniqueness.isDeterminedByPrimaryKey(keys.base(), new Slot(i), keys.values()));
   }
 
   private static boolean readsAny(Relation.Term term, BitSet columns, boolean findsAmounts) {

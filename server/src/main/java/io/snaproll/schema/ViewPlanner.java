@@ -62,7 +62,7 @@ final class ViewPlanner {
         names, view.relation().fields().stream().map(Field::name).toList(), true);
     int shardIndex =
         Math.max(0, ViewStatement.resolveOption(view.options(), ViewStatement.SHARD_OPTION, names));
-    int unitIndex = outputs.dimensionIndexes().indexOf(UnitLineage.resolveUnitColumn(view));
+    int unitIndex = outputs.dimensionIndexes().indexOf(new UnitLineage(view).getUnitColumnIndex());
     List<Expression> dimensionSlots =
         outputs.dimensionIndexes().stream().<Expression>map(Slot::new).toList();
     boolean hasDuplicates = !Uniqueness.isUnique(view.relation(), dimensionSlots, List.of());

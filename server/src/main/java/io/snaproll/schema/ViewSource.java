@@ -1,8 +1,6 @@
 package io.snaproll.schema;
 
-import com.google.common.base.Ascii;
 import io.snaproll.schema.syntax.Lexer;
-import io.snaproll.schema.syntax.Operator;
 import io.snaproll.schema.syntax.TokenReader;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -52,21 +50,12 @@ record ViewSource(
   }
 
   ViewDeclaration bindDeclaration(String name) {
-    return bindDeclaration(name, createTermCompiler());
+    return bindDeclaration(name, inputs, createTermCompiler());
   }
 
-  private ViewDeclaration bindDeclaration(String name, TermCompiler terms) {
+  ViewDeclaration bindDeclaration(String name, RelationBinder.Catalog catalog, TermCompiler terms) {
     return parse(
-        reader -> RelationBinder.bindView(name, ViewStatement.parse(reader), inputs, terms));
-  }
-
-  /** Applies the rules that only a new statement must follow. Few need to be bound for that. */
-  void validateNewStatement() {
-    if (Ascii.toUpperCase(sql).contains(Operator.NULLIF.name())) {
-      TermCompiler terms = createTermCompiler();
-      var _ = bindDeclaration("", terms);
-      terms.requirePostgresTypes();
-    }
+        reader -> RelationBinder.bindView(name, ViewStatement.parse(reader), catalog, terms));
   }
 
   NameBindings findNameBindings() {

@@ -206,9 +206,6 @@ final class ViewStatements {
     }
     DeclaredView previous = prefix.replaces() && !existing.isEmpty() ? existing.getLast() : null;
     ViewSource source = createSource(statement.toString(), previous);
-    if (script.isNew()) {
-      source.validateNewStatement();
-    }
     int viewId = nextViewId++;
     if (previous == null) {
       DeclaredView view = declareView(DeclaredView.Ids.ofNewLineage(viewId), name, source);
@@ -220,6 +217,9 @@ final class ViewStatements {
       var ids = new DeclaredView.Ids(viewId, previous.lineageId(), viewId, viewId);
       addReplacement(previous, declareView(ids, previous.name(), source));
       redefinedLineageIds.add(previous.lineageId());
+    }
+    if (script.isNew()) {
+      ViewRules.checkNewView(source);
     }
   }
 
@@ -324,6 +324,9 @@ final class ViewStatements {
           new DeclaredView.Ids(
               viewId, view.lineageId(), viewId, keepsQuery ? view.queryId() : viewId);
       addReplacement(view, declareView(ids, view.name(), source));
+      if (script.isNew()) {
+        ViewRules.checkReplacement(source, view.source());
+      }
     } catch (SchemaException e) {
       throw new SchemaException(
           "the change would break the dependent view %s: %s; replace or drop it in the same change"

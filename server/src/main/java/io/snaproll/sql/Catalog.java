@@ -88,11 +88,12 @@ final class Catalog {
               .map(ResultColumn::name)
               .map(name -> foldedNames.contains(name) ? Ascii.toLowerCase(name) : name)
               .toList();
+      List<Integer> order = view.getDeclaredColumns().selectOrder();
       StringBuilder sql = new StringBuilder();
       sql.append(
           """
           CREATE FOREIGN TABLE pg_shards."%1$s" (%2$s) SERVER shards OPTIONS (filename '%3$s');
-          CREATE VIEW public."%1$s" (%4$s) AS TABLE pg_shards."%1$s";
+          CREATE VIEW public."%1$s" (%4$s) AS SELECT %5$s FROM pg_shards."%1$s";
           """
               .formatted(
                   view.name(),
@@ -101,7 +102,8 @@ final class Catalog {
                       .mapToObj(i -> "c" + i + " " + relation.getTypeName(i))
                       .collect(joining(", ")),
                   PostgresEngine.formatViewPath(view),
-                  names.stream().map(name -> '"' + name + '"').collect(joining(", "))));
+                  order.stream().map(i -> '"' + names.get(i) + '"').collect(joining(", ")),
+                  order.stream().map(i -> "c" + i).collect(joining(", "))));
       for (int i = 0; i < relation.columns().size(); i++) {
         String role =
             i == view.unitDimensionIndex()

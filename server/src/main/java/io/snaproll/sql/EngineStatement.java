@@ -7,6 +7,7 @@ import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.syntax.Lexer;
 import io.snaproll.schema.syntax.Token;
 import io.snaproll.schema.syntax.TokenReader;
+import io.snaproll.schema.syntax.ValueKeywords;
 import io.snaproll.sql.engine.EngineConnection;
 import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A query as the engine has parsed it. Immutable.
@@ -34,7 +36,7 @@ record EngineStatement(
       TokenReader.splitWords(
           """
           current_date current_time current_timestamp localtime localtimestamp current_user
-          current_role session_user\
+          current_role session_user user\
           """);
 
   static EngineStatement describe(
@@ -47,6 +49,7 @@ record EngineStatement(
       throws IOException {
     // The zone decides which abbreviations a literal may have.
     connection.runScript(settings.formatEngineScript());
+    requireNoHiddenName(query, catalog);
     NameFolding names = new NameFolding(replaceSessionKeywords(query), catalog);
     while (true) {
       try {
@@ -89,6 +92,23 @@ record EngineStatement(
     return Lists.transform(description.parameterOids(), ParameterType::ofOid);
   }
 
+  /** Refuses a keyword such as {@code user} that has the name of a view, or of a column of one. */
+  private static void requireNoHiddenName(String query, Catalog catalog) {
+    List<Token> tokens = Lexer.split(query).getFirst().tokens();
+    for (String word : Set.copyOf(ValueKeywords.listValues(tokens))) {
+      if (catalog.findRelation(word) != null
+          || tokens.stream()
+              .filter(Token::isIdentifier)
+              .flatMap(token -> Stream.ofNullable(catalog.findRelation(token.text())))
+              .flatMap(relation -> relation.columns().stream())
+              .anyMatch(column -> column.name().equalsIgnoreCase(word))) {
+        throw SqlState.AMBIGUOUS_COLUMN.createError(
+            "%1$s is a reserved word; write \"%1$s\" for the column or view of that name"
+                .formatted(word));
+      }
+    }
+  }
+
   private static String replaceSessionKeywords(String query) {
     List<Token> tokens = Lexer.split(query).getFirst().tokens();
     StringBuilder sql = new StringBuilder();
@@ -96,10 +116,7 @@ record EngineStatement(
       Token token = tokens.get(i);
       Token previous = tokens.get(Math.max(0, i - 1));
       boolean isKeyword =
-          token.kind() == Token.Kind.WORD
-              && SESSION_KEYWORDS.contains(token.text())
-              && !previous.is("as")
-              && !previous.is(".");
+          ValueKeywords.isValue(tokens, i) && SESSION_KEYWORDS.contains(token.text());
       boolean hasPrecision = i + 1 < tokens.size() && tokens.get(i + 1).is("(");
       sql.append(query, Math.min(previous.end(), token.start()), token.start());
       sql.append(isKeyword ? "pg_catalog." : "").append(query, token.start(), token.end());

@@ -46,7 +46,7 @@ final class Planner {
     ViewRelation view =
         statement.from() == null ? null : catalog.getRelation(statement.from().name());
     List<ResultColumn> sourceColumns = view == null ? List.of() : view.columns();
-    ResolvedSelect select = ResolvedSelect.resolve(statement, sourceColumns);
+    ResolvedSelect select = ResolvedSelect.resolve(statement, view);
     ExpressionCompiler compiler =
         new ExpressionCompiler(
             Lists.transform(sourceColumns, ResultColumn::type), parameterTypes, typesByWhere);
@@ -68,6 +68,7 @@ final class Planner {
       requireTile(type != SqlType.TEXT || !output.contains(Parameter.class::isInstance));
       // COALESCE and NULLIF would convert their other operands to CHAR.
       requireTile(view == null || !output.contains(node -> comparesChar(node, view)));
+      requireTile(view == null || !view.mayCombineUnits(output));
       String name = select.names().get(i);
       columns.add(
           output instanceof Slot(int index)

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A SELECT whose names, aliases and ordinals have become expressions over the slots of its
@@ -39,8 +40,8 @@ record ResolvedSelect(
     List<OrderItem> orderBy) {
   private static final int MAX_LIST_LENGTH = 256;
 
-  static ResolvedSelect resolve(Statement.Select select, List<ResultColumn> columns) {
-    Scope scope = new Scope(columns, select.from() == null ? "" : select.from().alias());
+  static ResolvedSelect resolve(Statement.Select select, @Nullable ViewRelation relation) {
+    Scope scope = new Scope(relation, select.from() == null ? "" : select.from().alias());
     checkLength(select.groupBy().size() + select.orderBy().size());
     select.items().forEach(scope::addOutput);
     List<Expression> conditions = new ArrayList<>();
@@ -116,20 +117,22 @@ record ResolvedSelect(
 
   /** The columns of the relation, and those of the select list so far. */
   private static final class Scope {
+    private final @Nullable ViewRelation relation;
     private final List<ResultColumn> columns;
     private final String alias;
     private final List<String> names = new ArrayList<>();
     private final List<Expression> outputs = new ArrayList<>();
 
-    Scope(List<ResultColumn> columns, String alias) {
-      this.columns = columns;
+    Scope(@Nullable ViewRelation relation, String alias) {
+      this.relation = relation;
+      columns = relation == null ? List.of() : relation.columns();
       this.alias = alias;
     }
 
     void addOutput(SelectItem item) {
-      if (item.expression() instanceof Name name && name.name() == null && !columns.isEmpty()) {
+      if (item.expression() instanceof Name name && name.name() == null && relation != null) {
         checkQualifier(name);
-        for (int i = 0; i < columns.size(); i++) {
+        for (int i : relation.view().getDeclaredColumns().selectOrder()) {
           names.add(columns.get(i).name());
           outputs.add(new Slot(i));
         }

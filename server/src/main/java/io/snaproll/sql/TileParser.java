@@ -12,6 +12,7 @@ import io.snaproll.schema.syntax.StatementText;
 import io.snaproll.schema.syntax.SyntaxException;
 import io.snaproll.schema.syntax.Token;
 import io.snaproll.schema.syntax.TokenReader;
+import io.snaproll.schema.syntax.ValueKeywords;
 import io.snaproll.sql.Statement.OrderItem;
 import io.snaproll.sql.Statement.SelectItem;
 import java.util.List;
@@ -50,6 +51,12 @@ final class TileParser {
     for (int i = 0; i < tokens.size(); i++) {
       Token token = tokens.get(i);
       if (token.isIdentifier() && token.text().getBytes(UTF_8).length > MAX_NAME_BYTES) {
+        return false;
+      }
+      // The engine knows the session, and refuses such a word if it hides a column.
+      if (ValueKeywords.isValue(tokens, i)
+          && !token.is("current_date")
+          && !token.is("current_timestamp")) {
         return false;
       }
       if (i >= 2

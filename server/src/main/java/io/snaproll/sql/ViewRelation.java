@@ -6,6 +6,7 @@ import io.snaproll.change.DimensionValue;
 import io.snaproll.query.execute.ResultRows;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.ColumnType;
+import io.snaproll.schema.ColumnUnit;
 import io.snaproll.schema.Measure;
 import io.snaproll.schema.TextType;
 import io.snaproll.schema.View;
@@ -16,6 +17,7 @@ import io.snaproll.sql.value.RowSet;
 import io.snaproll.sql.value.SqlType;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -91,6 +93,27 @@ final class ViewRelation {
                 measures[column - dimensionCount].rule() == Measure.Rule.SUM || isRead.test(column))
         .boxed()
         .toList();
+  }
+
+  /** Returns whether an expression reads amounts that are not known to have one unit in a row. */
+  boolean mayCombineUnits(Expression expression) {
+    List<Integer> readColumns =
+        expression instanceof Slot
+            ? List.of()
+            : IntStream.range(0, types.length)
+                .filter(column -> expression.contains(new Slot(column)::equals))
+                .boxed()
+                .toList();
+    if (readColumns.size() < 2) {
+      return false;
+    }
+    List<ColumnUnit> units =
+        readColumns.stream()
+            .flatMap(
+                column -> Stream.ofNullable(view.getDeclaredColumns().unitsByColumn().get(column)))
+            .toList();
+    return units.size() > 1
+        && (Set.copyOf(units).size() > 1 || units.getFirst() instanceof ColumnUnit.Unknown);
   }
 
   boolean isChar(int column) {

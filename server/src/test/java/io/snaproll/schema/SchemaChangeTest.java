@@ -110,7 +110,7 @@ class SchemaChangeTest {
     String ddl = NUMBERS_DDL + "CREATE VIEW w AS SELECT a, " + measure + " q FROM u GROUP BY 1";
 
     assertThatThrownBy(() -> applyChange(ddl.formatted("")))
-        .hasMessageContaining("compares an integer with a decimal");
+        .hasMessageContaining("divides decimals in PostgreSQL");
     assertThat(applyChange(ddl.formatted("::numeric")).views()).hasSize(2);
   }
 

@@ -79,7 +79,7 @@ class ViewDifferentialTest {
         } catch (SchemaException e) {
           assertThat(e)
               .as("seed %d: %s", SEED, select)
-              .hasMessageFindingMatch("exceeds precision|fraction digits");
+              .hasMessageFindingMatch("exceeds precision|fraction digits|floating-point");
         } catch (SQLException e) {
           throw new AssertionError("seed " + SEED + ": " + select, e);
         }

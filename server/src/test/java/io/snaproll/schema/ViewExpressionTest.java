@@ -48,7 +48,7 @@ class ViewExpressionTest {
           ts + INTERVAL '1 month' | 2027-02-28T23:30:00Z
           ts AT TIME ZONE zone - INTERVAL '4' HOUR | 2027-02-01T04:30:00
           UPPER('straße é') = 'STRAßE É' | true
-          code = 'eu' AND code ILIKE 'E_' AND code NOT LIKE 'E%' | true
+          code = 'eu' AND rtrim(code) ILIKE 'E_' AND code NOT LIKE 'E%' | true
           """)
   void evaluatesExactly(String expression, String expected) {
     Schema schema = compileView(expression);

@@ -365,7 +365,6 @@ class ViewPlannerTest {
 
     assertThat(view.dimensions().getFirst().name() + ", " + view.measures().getFirst().name())
         .isEqualTo(expectedNames);
-    assertThat(view.declaration().isPortable()).isFalse();
   }
 
   @Test

@@ -134,6 +134,7 @@ final class FormulaTranslator {
       case "+" -> convertValue(left, infix.type()).plus(convertValue(right, infix.type()));
       case "-" -> convertValue(left, infix.type()).minus(convertValue(right, infix.type()));
       case "=" -> compareValues(left, Column::equalTo, right);
+      case "IS NOT DISTINCT FROM" -> compareValues(left, Column::eqNullSafe, right);
       case "<>" -> compareValues(left, Column::notEqual, right);
       case "<" -> compareValues(left, Column::lt, right);
       case "<=" -> compareValues(left, Column::leq, right);

@@ -76,8 +76,9 @@ public final class SparkEngine implements RecomputeEngine {
       }
 
       @Override
-      public void evaluateView(View view) throws IOException {
+      public boolean evaluateView(View view) throws IOException {
         importGroups(view, view.relation(), rows);
+        return false;
       }
 
       @Override

@@ -183,7 +183,11 @@ public final class ExpressionParser {
     } else if (isAtSubquery(1) && tokens.accept("in")) {
       predicate = createCall(first, Operator.IN_SUBQUERY, left, parseSubquery());
     } else if (tokens.acceptAll("in", "(")) {
-      predicate = parseAlternatives(first, left, ")");
+      Call list = parseAlternatives(first, left, ")");
+      predicate =
+          list.operands().size() == 2 && list.getOperand(1) instanceof Expression.Subquery
+              ? createCall(first, Operator.IN_ENCLOSED_SUBQUERY, list.operands())
+              : list;
     } else if (tokens.accept("like")) {
       predicate = createCall(first, Operator.LIKE, left, parseConcatenation());
     } else if (tokens.accept("ilike")) {

@@ -44,6 +44,10 @@ public enum Operator {
   EXISTS,
   /** The value and an {@link Expression.Subquery}. */
   IN_SUBQUERY,
+  /**
+   * Like {@link #IN_SUBQUERY}, in further parentheses. Before DDL version 4 it is an {@link #IN}.
+   */
+  IN_ENCLOSED_SUBQUERY,
   COUNT_DISTINCT,
   CONCATENATE,
   /** The field as a string literal, and the time. */

@@ -4,6 +4,7 @@ import static io.snaproll.sql.bind.Datums.requireSupport;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import io.snaproll.schema.View;
 import io.snaproll.sql.engine.QueryTree;
 import io.snaproll.sql.execute.Join;
 import io.snaproll.sql.execute.Operator;
@@ -48,10 +49,16 @@ record FromBinder(QueryTree query, ScalarBinder scalars, Function<QueryTree, Ope
               ? new Scalar.Column(
                   Datums.resolveType(column.getTypeOid()),
                   requireNonNull(input.offsetsByNumber.get(column.getInt("varno")))
-                      + column.getInt("varattno")
-                      - 1)
+                      + getColumnIndex(column))
               : createBinder(input).bind(definition);
         });
+  }
+
+  /** The scan of a view has the dimensions first, whatever the order of its SELECT list. */
+  private int getColumnIndex(QueryTree column) {
+    int position = column.getInt("varattno") - 1;
+    View view = scalars.catalog().findView(query.getList("rtable").get(column.getInt("varno") - 1));
+    return view == null ? position : view.getDeclaredColumns().getColumn(position);
   }
 
   /** Returns {@code column} itself unless it is a column of a join. */

@@ -120,7 +120,8 @@ public final class StatementConditions {
     View view = source == null ? null : catalog.findView(source.relation().getEntry());
     return (source == null || view == null)
         ? condition.column().isText()
-        : source.index() == view.unitDimensionIndex();
+        : view.getDeclaredColumns().getColumn(source.index())
+            == view.getDeclaredColumns().unitDimensionIndex();
   }
 
   /** Returns the SQL of the constant texts in convert_unit and in the remaining comparisons. */

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.snaproll.runtime.WorkLimits;
-import io.snaproll.schema.Measure;
+import io.snaproll.schema.ColumnUnit;
 import io.snaproll.schema.View;
 import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Amount#units unit} that the check gives the expression. It holds by induction over expressions.
  *
  * <ul>
- *   <li>A view's measure has the unit of its row, and {@code convert_unit} the one that it
+ *   <li>A view's amount has its {@link ColumnUnit}, and {@code convert_unit} the one that it
  *       declares. No other rule introduces a unit.
  *   <li>A sum, a CASE, a COALESCE and a set operation keep only the units that all their amounts
  *       have, and a sum with none left is refused. Two units are the same only where a condition on
@@ -86,8 +86,8 @@ public final class UnitChecker {
             .anyMatch(
                 view ->
                     view != null
-                        && view.unitDimensionIndex() >= 0
-                        && view.dimensions().get(view.unitDimensionIndex()).nullable());
+                        && getUnitIndex(view) >= 0
+                        && view.dimensions().get(getUnitIndex(view)).nullable());
     labels = new UnitLabels(catalog, scans.conditions.scopes);
     boolean namesFloatType =
         statement.findAll("PARAM").stream()
@@ -128,7 +128,7 @@ public final class UnitChecker {
 
   /** Returns the unit of a view's rows on which the result depends, or null for no rows. */
   private @Nullable Unit findUnit(View view, UnitScope scope) {
-    String name = view.dimensions().get(view.unitDimensionIndex()).name();
+    String name = view.dimensions().get(getUnitIndex(view)).name();
     if (!appliesRestrictions) {
       return Unit.createVariable(name);
     }
@@ -136,7 +136,9 @@ public final class UnitChecker {
     Set<Optional<String>> values = new HashSet<>();
     for (List<ColumnCondition> conditions :
         scans
-            .getRestriction(new QueryScopes.Source(relation, view.unitDimensionIndex()))
+            .getRestriction(
+                new QueryScopes.Source(
+                    relation, view.getDeclaredColumns().getPosition(getUnitIndex(view))))
             .alternatives()) {
       values.add(conditions.stream().map(singleValueFinder).filter(Objects::nonNull).findFirst());
     }
@@ -261,18 +263,35 @@ public final class UnitChecker {
   private List<Quantity> listViewColumns(View view, UnitScope scope) {
     List<Quantity> columns =
         new ArrayList<>(Collections.nCopies(view.dimensions().size(), Quantity.DATA));
-    Quantity amount = Quantity.DATA;
-    if (view.unitDimensionIndex() >= 0) {
-      Unit unit = findUnit(view, scope);
-      amount = Quantity.ofAmount(unit == null ? null : Amount.of(unit)).withProportionality(true);
+    view.measures()
+        .forEach(measure -> columns.add(measure.isCount() ? Quantity.COUNT : Quantity.DATA));
+    Unit rowUnit = getUnitIndex(view) < 0 ? null : findUnit(view, scope);
+    if (getUnitIndex(view) >= 0) {
       columns.set(
-          view.unitDimensionIndex(),
-          Quantity.DATA.withValue(unit == null ? Unit.createConstant("", new Object()) : unit));
+          getUnitIndex(view),
+          Quantity.DATA.withValue(
+              rowUnit == null ? Unit.createConstant("", new Object()) : rowUnit));
     }
-    for (Measure measure : view.measures()) {
-      columns.add(measure.isCount() ? Quantity.COUNT : measure.hasUnit() ? amount : Quantity.DATA);
-    }
-    return columns;
+    view.getDeclaredColumns()
+        .unitsByColumn()
+        .forEach(
+            (index, unit) -> {
+              Amount amount =
+                  switch (unit) {
+                    case ColumnUnit.Dimension _ -> rowUnit == null ? null : Amount.of(rowUnit);
+                    case ColumnUnit.Constant(String name) ->
+                        Amount.of(Unit.createConstant("", name));
+                    case ColumnUnit.Unknown _ -> Amount.of(Unit.createVariable(""));
+                  };
+              // A dimension may as well be a quantity, by which a quotient is no ratio.
+              boolean isMeasure = index >= view.dimensions().size();
+              columns.set(index, Quantity.ofAmount(amount).withProportionality(isMeasure));
+            });
+    return view.getDeclaredColumns().selectOrder().stream().map(columns::get).toList();
+  }
+
+  private static int getUnitIndex(View view) {
+    return view.getDeclaredColumns().unitDimensionIndex();
   }
 
   private List<Quantity> evaluateAll(List<QueryTree> nodes, UnitScope scope) {
@@ -488,9 +507,21 @@ public final class UnitChecker {
               Stream.concat(
                       // The FILTER may have given a unit a parent that it lacks in other rows.
                       amount.units().stream().filter(owner::isFixed).map(Unit::getRoot),
-                      keys.stream().filter(key -> amount.hasUnit(scope.resolve(key))))
+                      keys.stream()
+                          .filter(key -> amount.hasUnit(scope.resolve(key)))
+                          .map(key -> detachPartitionUnit(key, call, scope)))
                   .collect(toSet()));
         });
+  }
+
+  /**
+   * The partition of the NULL unit also has the rows that an outer join has added. In those rows,
+   * the window's amounts do not have the unit of the key's parent.
+   */
+  private Unit detachPartitionUnit(Unit key, QueryTree call, UnitScope scope) {
+    return call.is("WINDOWFUNC") && equalities.hasNullableUnit && key.parent() != null
+        ? scope.declareVariable(key.columnName(), 0)
+        : key;
   }
 
   /** Returns the units that the keys of an aggregate or a window tell. */

@@ -91,8 +91,8 @@ final class UnitLabels {
     }
     View view = catalog.findView(source.relation().getEntry());
     if (view != null) {
-      return source.index() < view.dimensions().size()
-          && !view.dimensions().get(source.index()).nullable();
+      int column = view.getDeclaredColumns().getColumn(source.index());
+      return column < view.dimensions().size() && !view.dimensions().get(column).nullable();
     }
     QueryTree definition = scopes.findDefinition(source);
     return definition != null && isNumberColumn(definition);

@@ -51,7 +51,10 @@ public final class ViewUsage {
         if (view != null) {
           ViewUsage usage = usages.computeIfAbsent(view, _ -> new ViewUsage(view, isDeterministic));
           for (int dimension = 0; dimension < view.dimensions().size(); dimension++) {
-            var column = new QueryScopes.Source(new QueryScopes.Relation(query, i + 1), dimension);
+            var column =
+                new QueryScopes.Source(
+                    new QueryScopes.Relation(query, i + 1),
+                    view.getDeclaredColumns().getPosition(dimension));
             usage.alternativesByDimension.putAll(
                 dimension, conditions.getRestriction(column).alternatives());
           }
@@ -108,7 +111,7 @@ public final class ViewUsage {
     if (node.is("VAR")
         && node.getInt("varno") == relationNumber
         && node.getInt("varlevelsup") == level) {
-      int column = node.getInt("varattno") - 1;
+      int column = findColumn(node);
       if (column < 0) {
         IntStream.range(0, view.dimensions().size() + view.measures().size())
             .forEach(index -> readsByColumn.put(index, node));
@@ -173,12 +176,16 @@ public final class ViewUsage {
   }
 
   private @Nullable Measure findMeasure(QueryTree node) {
-    int index = node.getInt("varattno") - 1 - view.dimensions().size();
-    return node.is("VAR")
-            && node.getInt("varlevelsup") == 0
-            && index >= 0
-            && index < view.measures().size()
+    int index = findColumn(node) - view.dimensions().size();
+    return node.is("VAR") && node.getInt("varlevelsup") == 0 && index >= 0
         ? view.measures().get(index)
         : null;
+  }
+
+  /** Returns -1 for a whole row, and for a position that the view lacks. */
+  private int findColumn(QueryTree node) {
+    List<Integer> columns = view.getDeclaredColumns().selectOrder();
+    int position = node.getInt("varattno") - 1;
+    return position >= 0 && position < columns.size() ? columns.get(position) : -1;
   }
 }

@@ -88,13 +88,15 @@ final class VerifyCommand extends BaseCommand {
               .verifySnapshot(snapshotOptions.resolveSnapshotId(lake), viewNames);
     }
     // The success of some views must not end an alert about another.
-    if (report.differenceCount() > 0 || (viewNames.isEmpty() && report.omissions().isEmpty())) {
+    if (report.differenceCount() > 0
+        || (viewNames.isEmpty() && report.omissions().isEmpty() && report.coversLatestSchema())) {
       try {
         client.reportVerification(report.snapshotId(), report.differenceCount());
       } catch (IOException e) {
         getErr().println("warning: the cluster may not have stored the result: " + e.getMessage());
       }
     }
+    report.warnings().forEach(getOut()::println);
     report.omissions().forEach(getOut()::println);
     report.differences().forEach(getOut()::println);
     if (report.differenceCount() > 0) {
@@ -113,11 +115,15 @@ final class VerifyCommand extends BaseCommand {
     }
     getOut()
         .printf(
-            "OK: snapshot %d, %,d events, %,d groups equal, %.1f s%n",
+            "OK: snapshot %d, %,d events, %,d groups equal, %.1f s%s%n",
             report.snapshotId(),
             report.eventCount(),
             report.groupCount(),
-            (System.nanoTime() - startNanos) / 1e9);
+            (System.nanoTime() - startNanos) / 1e9,
+            report.translatedViewCount() == 0
+                ? ""
+                : "; %,d views recomputed from a translation"
+                    .formatted(report.translatedViewCount()));
     return 0;
   }
 }

@@ -8,6 +8,8 @@ import io.snaproll.schema.Relation.Aggregate;
 import io.snaproll.schema.Relation.Term;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
+import io.snaproll.schema.ViewPlan.Field;
+import io.snaproll.schema.ViewPlan.JoinType;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
@@ -16,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,8 +87,14 @@ final class DeclaredShape {
         : null;
   }
 
-  /** Returns whether there are dimensions, they are the keys of GROUP BY, and HAVING is absent. */
+  /** Returns whether it {@link #hasKeyDimensions}, and HAVING is absent. */
   boolean canRegroup() {
+    return hasKeyDimensions()
+        && selects.stream().allMatch(select -> select.filter().formula().equals(TRUE));
+  }
+
+  /** Returns whether there are dimensions, and they are the keys of GROUP BY. */
+  boolean hasKeyDimensions() {
     List<Integer> indexes =
         IntStream.range(0, view.dimensions().size())
             .map(this::findSourceIndex)
@@ -94,11 +103,13 @@ final class DeclaredShape {
             .toList();
     return source instanceof Relation.Group group
         && !indexes.isEmpty()
-        && indexes.equals(IntStream.range(0, group.keys().size()).boxed().toList())
-        && selects.stream().allMatch(select -> select.filter().formula().equals(TRUE));
+        && indexes.equals(IntStream.range(0, group.keys().size()).boxed().toList());
   }
 
-  /** Returns the relation in which a dimension is always NULL. It requires {@link #canRegroup}. */
+  /**
+   * Returns the relation in which a dimension is always NULL. It requires {@link
+   * #hasKeyDimensions}.
+   */
   Relation regroupWithout(int dimensionIndex) {
     Relation.Group group = (Relation.Group) source;
     List<Term> keys = new ArrayList<>(group.keys());
@@ -107,11 +118,40 @@ final class DeclaredShape {
     keys.set(
         keyIndex,
         new Term(key.expression(), new Formula.Constant(key.field().type(), null), key.field()));
-    Relation relation = new Relation.Group(group.input(), keys, group.aggregates());
+    Relation relation =
+        new Relation.Group(
+            canRegroup() ? group.input() : joinPassingGroups(group), keys, group.aggregates());
     for (Relation.Select select : selects.reversed()) {
-      relation = new Relation.Select(relation, select.filter(), select.values());
+      relation = new Relation.Select(relation, createCondition(TRUE), select.values());
     }
     return relation;
+  }
+
+  /** Returns the rows of the groups that pass HAVING, with the view's columns appended. */
+  private Relation joinPassingGroups(Relation.Group group) {
+    List<Field> inputFields = group.input().fields();
+    List<Formula> equalities = new ArrayList<>();
+    for (int i = 0; i < view.dimensions().size(); i++) {
+      Term key = group.keys().get(findSourceIndex(i));
+      Formula dimension =
+          new Formula.ColumnValue(key.field().type(), Term.nameColumn(inputFields.size() + i));
+      equalities.add(
+          new Formula.Infix(
+              ColumnType.BOOLEAN, "IS NOT DISTINCT FROM", List.of(key.formula(), dimension)));
+    }
+    Relation passingGroups = view.relation();
+    return new Relation.Join(
+        JoinType.INNER,
+        group.input(),
+        passingGroups,
+        createCondition(new Formula.Infix(ColumnType.BOOLEAN, "AND", equalities)),
+        Stream.concat(inputFields.stream(), passingGroups.fields().stream()).toList());
+  }
+
+  /** A recompute reads only the formula of a condition, so any term can have it. */
+  private Term createCondition(Formula formula) {
+    Term filter = selects.getFirst().filter();
+    return new Term(filter.expression(), formula, filter.field());
   }
 
   /** Returns the column of {@link #source} that a column of the view repeats, or -1. */

@@ -45,8 +45,9 @@ public final class DuckDbEngine implements RecomputeEngine {
       }
 
       @Override
-      public void evaluateView(View view) throws IOException {
+      public boolean evaluateView(View view) throws IOException {
         getRecompute().evaluateView(view);
+        return view.declaration().isPortable();
       }
 
       @Override
@@ -64,8 +65,8 @@ public final class DuckDbEngine implements RecomputeEngine {
   }
 
   @Override
-  public void evaluateView(View view) throws IOException {
-    relations.evaluateView(view);
+  public boolean evaluateView(View view) throws IOException {
+    return relations.evaluateView(view);
   }
 
   @Override

@@ -30,7 +30,7 @@ record Grouping(List<Column> dimensions, List<Measure> measures, @Nullable Relat
     groupings.add(new Grouping(view.dimensions(), view.measures(), null));
     if (!view.dimensions().isEmpty()) {
       Set<Function> functions = EnumSet.copyOf(COMBINABLE_FUNCTIONS);
-      if (new DeclaredShape(view).canRegroup()) {
+      if (new DeclaredShape(view).hasKeyDimensions()) {
         functions.add(Function.AVG);
       }
       addTotals(groupings, view, view.shardDimensionIndex(), functions);

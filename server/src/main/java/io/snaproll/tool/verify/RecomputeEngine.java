@@ -27,8 +27,10 @@ public interface RecomputeEngine extends AutoCloseable {
     /**
      * Replaces the table {@code _groups} of the context's database with the rows of a view that
      * counts and sums the rows of this table alone.
+     *
+     * @return false if it ran a translation of the view's relation, instead of the declared text
      */
-    void evaluateView(View view) throws IOException;
+    boolean evaluateView(View view) throws IOException;
 
     /** Keeps the live rows for {@link RecomputeEngine#evaluateView}. */
     void retainRows() throws IOException;
@@ -38,8 +40,9 @@ public interface RecomputeEngine extends AutoCloseable {
   TableEvents openTable(Table table, List<EventSource> sources) throws IOException;
 
   /** Like {@link TableEvents#evaluateView}, for any view whose tables' rows are retained. */
-  default void evaluateView(View view) throws IOException {
+  default boolean evaluateView(View view) throws IOException {
     evaluateRelation(view, view.relation());
+    return false;
   }
 
   /** Like {@link #evaluateView}, for another relation with the view's tables and columns. */

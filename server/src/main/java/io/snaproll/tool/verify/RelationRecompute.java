@@ -40,12 +40,14 @@ final class RelationRecompute {
   /**
    * One statement may need more memory than its stages. DuckDB may also move an expression before
    * the filter that keeps it from overflowing.
+   *
+   * @return whether it ran the declared text
    */
-  void evaluateView(View view) throws IOException {
+  boolean evaluateView(View view) throws IOException {
     if (view.declaration().isPortable() && hasOneNaming(view.declaration().relation())) {
       try {
         storeGroups(view, "FROM " + evaluateText(view.declaration()));
-        return;
+        return true;
       } catch (IOException e) {
         log.printf("%s: recomputing in stages, after %s%n", view, e.getMessage());
       } finally {
@@ -53,6 +55,7 @@ final class RelationRecompute {
       }
     }
     evaluateRelation(view, view.relation());
+    return false;
   }
 
   /** Returns the copy with the column names of {@code table}, which may be an earlier version. */
@@ -119,7 +122,7 @@ final class RelationRecompute {
       if (database.explainQuery(declaration.selectSql()).contains("BLOCKWISE_NL_JOIN")) {
         throw new IOException("DuckDB planned a join that takes quadratic time");
       }
-      createWorkingTable(resultName, declaration.selectSql());
+      createWorkingTable(resultName, ViewSql.formatText(declaration));
     } finally {
       for (String name : queriesByName.keySet()) {
         database.execute("DROP VIEW IF EXISTS temp." + name);

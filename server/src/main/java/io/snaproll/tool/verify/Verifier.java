@@ -30,6 +30,10 @@ public final class Verifier {
   /**
    * {@code differences} describes the first of the {@code differenceCount} differing groups. Each
    * of {@code omissions} names a view that could not be compared, and the cause.
+   *
+   * @param warnings name the views whose rows may differ from their text's at another snapshot
+   * @param translatedViewCount the views whose recompute shares the binder with the cluster
+   * @param coversLatestSchema whether the snapshot has every view that the newest schema has
    */
   public record Report(
       long snapshotId,
@@ -37,7 +41,10 @@ public final class Verifier {
       long groupCount,
       long differenceCount,
       List<String> differences,
-      List<String> omissions) {}
+      List<String> omissions,
+      List<String> warnings,
+      int translatedViewCount,
+      boolean coversLatestSchema) {}
 
   private final Lake lake;
   private final NodeClient client;
@@ -91,49 +98,19 @@ public final class Verifier {
                           table ->
                               snapshot.countStoredRows(table)
                                   <= AnswerDownloads.MAX_PART_GROUP_COUNT);
+      var selection = new ViewSelection(lake, snapshot, snapshotId, viewNames, log);
       try (var downloads =
-          new AnswerDownloads(
-              client,
-              selectViews(snapshot, snapshotId, viewNames),
-              isPrefetched,
-              snapshotId,
-              directory)) {
+          new AnswerDownloads(client, selection.views, isPrefetched, snapshotId, directory)) {
         DuckDb database = workspace.openDatabase();
         try (RecomputeEngine engine =
             engineFactory.openEngine(
                 new RecomputeEngine.Context(
                     lake.store(), snapshot.getSchema(), workspace, database, log))) {
           return compareViews(
-              database, snapshot, snapshotId, engine, downloads, viewNames.isEmpty());
+              database, snapshot, snapshotId, engine, downloads, selection, viewNames.isEmpty());
         }
       }
     }
-  }
-
-  /** A view that became ready after the snapshot has no answer at it. */
-  private List<View> selectViews(SnapshotSql snapshot, long snapshotId, List<String> viewNames)
-      throws IOException {
-    List<View> views = snapshot.listReadableViews();
-    if (!viewNames.isEmpty()) {
-      List<String> readableNames = views.stream().map(View::name).toList();
-      for (String name : viewNames) {
-        if (!readableNames.contains(name)) {
-          throw new IOException(
-              "view=%s is not ready at snapshot %d; the ready views are %s"
-                  .formatted(name, snapshotId, readableNames));
-        }
-      }
-      return views.stream().filter(view -> viewNames.contains(view.name())).toList();
-    }
-    for (View view : lake.schema().namedViews()) {
-      if (views.stream().noneMatch(readable -> readable.id() == view.id())) {
-        log.printf("%s: skipped, because it was not ready at snapshot %d%n", view, snapshotId);
-      }
-    }
-    if (views.isEmpty()) {
-      throw new IOException("no view can be compared at snapshot " + snapshotId);
-    }
-    return views;
   }
 
   private Report compareViews(
@@ -142,9 +119,15 @@ public final class Verifier {
       long snapshotId,
       RecomputeEngine engine,
       AnswerDownloads downloads,
+      ViewSelection selection,
       boolean readsEveryTable)
       throws IOException, InterruptedException {
     Findings findings = new Findings(database, downloads, engine);
+    findings.omissions.addAll(selection.omissions);
+    findings.differenceCount = selection.defects.size();
+    selection.defects.stream()
+        .limit(MAX_LISTED_DIFFERENCE_COUNT)
+        .forEach(findings.differences::add);
     Map<Boolean, List<View>> viewsByAdditivity =
         downloads.listViews().stream()
             .collect(Collectors.partitioningBy(view -> new DeclaredShape(view).isAdditive()));
@@ -163,7 +146,7 @@ public final class Verifier {
       log.printf("%s: merging %,d events at snapshot %d%n", table, tableEventCount, snapshotId);
       for (View view : additiveViews.stream().filter(readsTable).toList()) {
         log.printf("%s: recomputing%n", view);
-        events.evaluateView(view);
+        findings.recordMethod(view, events.evaluateView(view));
         findings.compareAnswers(view);
       }
       if (otherViews.stream().anyMatch(readsTable)) {
@@ -184,7 +167,10 @@ public final class Verifier {
         findings.groupCount,
         findings.differenceCount,
         findings.differences,
-        findings.omissions);
+        findings.omissions,
+        selection.warnings,
+        findings.translatedViewCount,
+        selection.coversLatestSchema);
   }
 
   /** The result of the comparisons so far. */
@@ -193,6 +179,7 @@ public final class Verifier {
     final List<String> omissions = new ArrayList<>();
     long groupCount;
     long differenceCount;
+    int translatedViewCount;
     private final DuckDb database;
     private final AnswerDownloads downloads;
     private final RecomputeEngine engine;
@@ -205,6 +192,13 @@ public final class Verifier {
       comparator = new AnswerComparator(database);
     }
 
+    void recordMethod(View view, boolean ranText) {
+      if (!ranText) {
+        translatedViewCount++;
+        log.printf("%s: recomputed from the view compiler's translation of its text%n", view);
+      }
+    }
+
     /**
      * Such a view may have committed rows that overflow. Then the recompute fails or the cluster
      * refuses the read, and the other views can still be compared.
@@ -212,7 +206,7 @@ public final class Verifier {
     void compareWholeView(View view) throws IOException, InterruptedException {
       log.printf("%s: recomputing%n", view);
       try {
-        engine.evaluateView(view);
+        recordMethod(view, engine.evaluateView(view));
       } catch (IOException e) {
         omissions.add("%s: not compared: %s".formatted(view, e.getMessage()));
         return;

@@ -6,6 +6,7 @@ import static io.snaproll.tool.verify.Sql.quoteName;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
+import io.snaproll.schema.ViewDeclaration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -42,8 +43,16 @@ public final class ViewSql {
    */
   public static String formatSelect(View view) {
     return view.declaration().isPortable()
-        ? view.selectSql()
+        ? formatText(view.declaration())
         : RelationSql.formatQuery(view.relation(), table -> quoteName(table.name()));
+  }
+
+  /** Returns the declared SELECT with its outputs' names, which DuckDB would choose otherwise. */
+  static String formatText(ViewDeclaration declaration) {
+    return "FROM (%s) AS _view(%s)"
+        .formatted(
+            declaration.selectSql(),
+            joinList(declaration.relation().columns(), column -> quoteName(column.name())));
   }
 
   /** Returns the dimensions and then the measures. */

@@ -18,11 +18,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A PostgreSQL server from the PATH on a loopback port, which orders text by its UTF-8 bytes. */
-final class ReferencePostgres {
+public final class ReferencePostgres {
   private final Path directory;
   final int port;
 
-  ReferencePostgres(Path directory) throws IOException, InterruptedException {
+  public ReferencePostgres(Path directory) throws IOException, InterruptedException {
     this.directory = directory;
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = socket.getLocalPort();
@@ -47,7 +47,7 @@ final class ReferencePostgres {
         "-F -h 127.0.0.1 -k '' -c jit=off -p " + port);
   }
 
-  static boolean isInstalled() {
+  public static boolean isInstalled() {
     try {
       Process initdb = new ProcessBuilder("initdb", "--version").start();
       return new String(initdb.getInputStream().readAllBytes(), UTF_8).contains("(PostgreSQL) 18");
@@ -57,7 +57,7 @@ final class ReferencePostgres {
   }
 
   /** {@code parameters} are those of a pgJDBC URL. */
-  Connection connect(String parameters) throws SQLException {
+  public Connection connect(String parameters) throws SQLException {
     Connection connection =
         DriverManager.getConnection(
             "jdbc:postgresql://127.0.0.1:%d/postgres?user=postgres&%s".formatted(port, parameters));
@@ -84,7 +84,7 @@ final class ReferencePostgres {
     }
   }
 
-  void stopServer() throws IOException, InterruptedException {
+  public void stopServer() throws IOException, InterruptedException {
     runCommand("pg_ctl", "stop", "-Ddata", "-mimmediate");
   }
 

@@ -127,6 +127,18 @@ class RelationRecomputeTest {
     }
   }
 
+  @Test
+  void comparesTheTotalAverageOfTheGroupsThatPassHaving() throws IOException {
+    View view =
+        compileView("SELECT k, x, AVG(id) p FROM a GROUP BY 1, 2 HAVING SUM(id) > 2 AND x <> 0");
+    Grouping totals = Grouping.listGroupings(view).getLast();
+
+    assertThat(totals.measures()).hasSize(1);
+    assertThat(totals.dimensions()).hasSize(1);
+    recompute.evaluateRelation(view, totals.relation());
+    assertThat(listGroups()).containsExactly("-,-0.01,1.500000", "-,5.00,4.000000");
+  }
+
   private static View compileView(String select) {
     Schema schema =
         SchemaDefinition.capture(DDL + "CREATE MATERIALIZED VIEW t AS " + select).compile();
