@@ -52,7 +52,7 @@ final class DailyTags {
   /** Returns whether a day to tag has ended between {@code latest} and {@code entry}. */
   boolean isDue(Snapshot latest, LogEntry entry) {
     return retainedCount > 0
-        && latest.id() > 0
+        && canCloseDay(latest.id())
         && toDate(latest.commitTimeMillis()).isBefore(toDate(entry.commitTimeMillis()));
   }
 
@@ -153,7 +153,7 @@ final class DailyTags {
   /** Tags the snapshot before a midnight that passed while the log was ahead, if it is retained. */
   private Optional<Command> tagPreviousDay(LakeState state, LogEntry entry, CommitTimes corrected) {
     LocalDate today = toDate(entry.commitTimeMillis());
-    for (long id = entry.snapshotId() - 1; id > 0; id--) {
+    for (long id = entry.snapshotId() - 1; canCloseDay(id); id--) {
       Snapshot snapshot = state.findSnapshot(id);
       if (snapshot == null || corrected.isUpperBound(id, snapshot.commitTimeMillis())) {
         break;
@@ -163,6 +163,11 @@ final class DailyTags {
       }
     }
     return Optional.empty();
+  }
+
+  /** The days that ended between a backup and its restore had other figures than the backup. */
+  private boolean canCloseDay(long snapshotId) {
+    return snapshotId > 0 && lake.config().findRestorationAt(snapshotId) == null;
   }
 
   private static List<Hold> listDailyTags(LakeState state) {

@@ -105,6 +105,17 @@ public record LakeConfig(
     return null;
   }
 
+  /**
+   * Returns the restoration whose first snapshot is {@code snapshotId}, if any. That snapshot has
+   * the backup's time, and the history from then to the next snapshot is lost.
+   */
+  public @Nullable Restoration findRestorationAt(long snapshotId) {
+    return restorations.stream()
+        .filter(restoration -> restoration.firstSnapshotId() == snapshotId)
+        .findFirst()
+        .orElse(null);
+  }
+
   /** Returns the next id of a replay, in which the first lost id stands for all of its range. */
   public long findSuccessorId(long snapshotId) {
     Restoration loss = findLoss(snapshotId);

@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,8 @@ public final class SnapshotTimeline {
   /**
    * Returns the last snapshot committed at or before {@code timeMillis}, or null if the lake did
    * not exist yet.
+   *
+   * @throws RequestException if a restore has lost the history of that time
    */
   public static @Nullable Commit findAsOf(Lake lake, LakeState state, long timeMillis)
       throws IOException {
@@ -37,6 +42,13 @@ public final class SnapshotTimeline {
             commit.snapshotId() <= latestId
                 && commit.correctTime(times).commitTimeMillis() <= timeMillis;
     Commit last = findLast(lake, state, isCommitted);
+    Restoration restoration = lake.config().findRestorationAt(last.snapshotId());
+    if (restoration != null && timeMillis > last.correctTime(times).commitTimeMillis()) {
+      throw new RequestException(
+          ErrorCode.SNAPSHOT_EXPIRED,
+          "as_of=%s is in the history that was lost when this lake was restored from a backup of snapshot %d"
+              .formatted(Instant.ofEpochMilli(timeMillis), restoration.backupSnapshotId()));
+    }
     return isCommitted.test(last) ? last.correctTime(times) : null;
   }
 

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings a backup up to the newest snapshot of a lake, which it only reads. Maintenance may delete
@@ -45,7 +46,8 @@ public final class BackupWriter {
 
   /** Returns a summary. */
   public String writeBackup() throws IOException {
-    claimTarget();
+    Backup previous = claimTarget();
+    Set<String> previousKeys = previous == null ? Set.of() : Set.copyOf(previous.derivedKeys());
     Stopwatch stopwatch = Stopwatch.createStarted();
     Set<String> missingKeys = Set.of();
     for (int passCount = 1; passCount <= MAX_PASS_COUNT; passCount++) {
@@ -54,7 +56,13 @@ public final class BackupWriter {
       Manifest manifest = new CommitLog(lake).loadLatestState().toManifest();
       List<Item> items = new ArrayList<>(LakeObjects.listSmallFiles(manifest));
       items.addAll(LakeObjects.listPackedFiles(lake.store(), manifest));
+      // The lake rewrites some derived objects under their keys, and the previous backup needs its
+      // own.
+      Set<String> sharedKeys = new HashSet<>(LakeObjects.listDerivedKeys(target));
+      sharedKeys.retainAll(previousKeys);
+      sharedKeys.retainAll(Set.copyOf(derivedKeys));
       items.addAll(LakeObjects.toItems(derivedKeys));
+      items.removeIf(item -> sharedKeys.contains(item.key()));
       missingKeys = copier.copyItems(items);
       boolean lacksDerivedObject = derivedKeys.removeIf(missingKeys::remove);
       if (missingKeys.isEmpty() && (!lacksDerivedObject || passCount >= DERIVED_PASS_COUNT)) {
@@ -66,6 +74,7 @@ public final class BackupWriter {
               "%s lacks the backup of snapshot=%d after it was written"
                   .formatted(target.locate(""), manifest.snapshotId()));
         }
+        var _ = copier.copyItems(LakeObjects.toItems(List.copyOf(sharedKeys)));
         deleteObsoleteObjects(backup);
         // An interrupted backup may have left values that are erased by now.
         target.discardStalledPuts(stopwatch.elapsed());
@@ -76,8 +85,11 @@ public final class BackupWriter {
     throw new IOException(lake.store().locate(missingKeys.iterator().next()) + " does not exist");
   }
 
-  /** A plain copy of a lake has its id, and other events under the same snapshot ids. */
-  private void claimTarget() throws IOException {
+  /**
+   * Returns the previous backup. A plain copy of a lake has its id, and other events under the same
+   * snapshot ids.
+   */
+  private @Nullable Backup claimTarget() throws IOException {
     if (Lake.exists(target)) {
       throw new IOException(target.locate("") + " holds a lake; --to must be empty or a backup");
     }
@@ -88,6 +100,7 @@ public final class BackupWriter {
               .formatted(target.locate("")));
     }
     Location.claimForBackup(target, lake.config().lakeId(), previous != null);
+    return previous;
   }
 
   private boolean continuesHistory(Backup previous) throws IOException {

@@ -12,6 +12,7 @@ import io.snaproll.lake.Restoration;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.datafile.PackWriter;
 import io.snaproll.lake.datafile.SmallFiles;
+import io.snaproll.rollup.replica.RestoredCheckpoints;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -101,6 +102,7 @@ public final class Restorer {
     Lake lake = new Lake(target, config, config.schema().compile());
     // A state publishes its schema changes to the catalog.
     var _ = new LakeState(config, lake.catalog(), manifest);
+    RestoredCheckpoints.deleteLaterVersions(lake);
     return lake.publish(
         backup.createRestoredState(firstId, packSnapshots(lake, manifest, firstId)));
   }
