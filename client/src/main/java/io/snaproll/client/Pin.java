@@ -3,6 +3,7 @@ package io.snaproll.client;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -27,7 +28,13 @@ public final class Pin implements AutoCloseable {
   }
 
   static Pin create(Nodes nodes, Map<String, Long> request, Duration lifetime) {
-    byte[] body = nodes.send(Nodes.Request.ofJson("POST", "/v1/pins", request));
+    byte[] body =
+        nodes.send(
+            new Nodes.Request(
+                "POST",
+                "/v1/pins",
+                Json.MAPPER.writeValueAsBytes(request),
+                UUID.randomUUID().toString()));
     Pin pin = new Pin(nodes, Json.MAPPER.readValue(body, PinBody.class), lifetime);
     pin.renewer.start();
     return pin;

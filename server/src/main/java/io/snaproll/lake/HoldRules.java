@@ -30,7 +30,8 @@ final class HoldRules {
   Outcome execute(Command.HoldChange command, LogEntry entry) {
     return switch (command) {
       case Command.CreatePin pin ->
-          putHold(pins, pin.pinId(), pin.snapshotId(), pin.ttlMillis(), pin.caller(), entry);
+          putHold(
+              pins, pin.pinId(), findPinnedSnapshotId(pin), pin.ttlMillis(), pin.caller(), entry);
       case Command.RenewPin(String pinId, long ttlMillis, Principal caller) ->
           pins.change(
               pinId,
@@ -47,6 +48,17 @@ final class HoldRules {
         yield outcome;
       }
     };
+  }
+
+  /** From feature level 5, a repeated request for the newest snapshot does not move its pin. */
+  private @Nullable Long findPinnedSnapshotId(Command.CreatePin command) {
+    Hold existing = pins.findByName(command.pinId());
+    if (command.snapshotId() == null
+        && existing != null
+        && state.getRules().featureLevel() >= FeatureLevel.RELEASE_5) {
+      return existing.snapshotId();
+    }
+    return command.snapshotId();
   }
 
   void pinBeforeExpiry(LogEntry entry) {

@@ -122,9 +122,9 @@ public final class SchemaCatalog {
 
   /**
    * Returns the schema under which a snapshot is read: the newest, unless one of the snapshot's
-   * names has another view or none there. A snapshot that is not held keeps its names only while
-   * the shards have all their views. Each view has its last grant, so a REVOKE covers the past too.
-   * The instance stays the same until the schema changes.
+   * names has another view or none there. A snapshot that is not held keeps each name for as long
+   * as the shards have its view. Each view has its last grant, so a REVOKE covers the past too. The
+   * instance stays the same until the schema changes.
    */
   public Schema findReadSchema(long snapshotId, boolean isHeld) {
     Versions current = versions;
@@ -133,10 +133,10 @@ public final class SchemaCatalog {
         new ReadVersion(current.history().findVersion(snapshotId), latest.version(), isHeld),
         _ -> {
           Schema original = current.findShardSchema(snapshotId);
-          return latest.hasNamedViewsOf(original)
-                  || !(isHeld || latest.maintainsNamedViewsOf(original))
+          Schema readable = isHeld ? original : original.retainViewsOf(latest);
+          return latest.hasNamedViewsOf(readable)
               ? latest
-              : original.withLastGrants(current.schemas());
+              : readable.withLastGrants(current.schemas());
         });
   }
 

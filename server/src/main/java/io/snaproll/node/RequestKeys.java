@@ -30,6 +30,12 @@ public final class RequestKeys {
     return caller.getPrincipal() + "/" + idempotencyKey;
   }
 
+  /** For another operation than events, which {@code operation} names. Its body has no digest. */
+  public static KeyedRequest createOperationRequest(
+      String operation, Caller caller, String idempotencyKey) {
+    return KeyedRequest.create(0, operation + " " + scopeKey(caller, idempotencyKey), 0);
+  }
+
   private static KeyedRequest createRequest(Caller caller, String idempotencyKey, long bodyDigest) {
     return KeyedRequest.create(0, scopeKey(caller, idempotencyKey), bodyDigest);
   }

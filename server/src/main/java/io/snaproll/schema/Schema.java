@@ -208,10 +208,10 @@ public final class Schema {
     return viewSet.listMaintainedViews().stream().map(DeclaredView::id).collect(Collectors.toSet());
   }
 
-  /** Like {@link #hasViewsOf}, for the views that have a name in {@code other}. */
-  public boolean maintainsNamedViewsOf(Schema other) {
-    return listViewIds()
-        .containsAll(Lists.transform(other.viewSet.listNamedViews(), DeclaredView::id));
+  /** Returns this version without the views that {@code later} has dropped. It compiles none. */
+  public Schema retainViewsOf(Schema later) {
+    Set<Integer> viewIds = later.listViewIds();
+    return new Schema(this, viewSet.removeViews(view -> !viewIds.contains(view.id())));
   }
 
   /** Returns whether each name of {@code other} has the same view here. It compiles none. */

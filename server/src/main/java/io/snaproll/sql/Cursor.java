@@ -91,6 +91,10 @@ final class Cursor {
             });
   }
 
+  long getSnapshotId() {
+    return result.answer().snapshotId();
+  }
+
   void handleCommit() {
     query = null;
   }

@@ -193,7 +193,7 @@ public final class Session {
     return superviseStep(service.prepare(request, text, types), request.timer());
   }
 
-  /** Returns the snapshot of the latest SELECT or commit, or -1. */
+  /** Returns the snapshot of the latest SELECT, FETCH or commit, or -1. */
   public long lastSnapshotId() {
     return lastSnapshotId;
   }
@@ -243,10 +243,7 @@ public final class Session {
         writes.addWrite(new PendingWrites.Definition(ddl));
         yield complete(command);
       }
-      case Statement.Fetch fetch ->
-          cursors
-              .getCursor(fetch.cursorName())
-              .fetchRows(fetch, isBinary, getZone(), this::readRows);
+      case Statement.Fetch fetch -> fetchRows(fetch, isBinary);
       case Statement.CloseCursor(String name) -> {
         if (name == null) {
           cursors.closeFrom(0);
@@ -287,6 +284,18 @@ public final class Session {
       case Statement.EndTransaction end -> applyTransactionEnd(end);
       case Control control -> applyControl(control);
     };
+  }
+
+  /** A held cursor may be of an earlier snapshot than the session's other reads. */
+  private CompletableFuture<Result> fetchRows(Statement.Fetch fetch, boolean[] isBinary) {
+    Cursor cursor = cursors.getCursor(fetch.cursorName());
+    return cursor
+        .fetchRows(fetch, isBinary, getZone(), this::readRows)
+        .thenApply(
+            result -> {
+              lastSnapshotId = cursor.getSnapshotId();
+              return result;
+            });
   }
 
   private static Result createPlanResult(List<String> lines) {

@@ -392,15 +392,15 @@ final class ReadClients {
     return false;
   }
 
-  /** A retained snapshot keeps a replaced or renamed view while none of its views is dropped. */
+  /** A retained snapshot keeps a replaced or renamed view until that view is dropped. */
   private boolean isStillMaintained(String name, long snapshotId) {
     SchemaCatalog.Versions schemas = simulation.history.getSchemas();
     Schema original = schemas.findSchema(snapshotId);
-    return schemas.getLatest().maintainsNamedViewsOf(original)
-        && original
-            .findView(name)
-            .filter(view -> schemas.history().getReadySnapshotId(view) <= snapshotId)
-            .isPresent();
+    return original
+        .findView(name)
+        .filter(view -> schemas.getLatest().findView(view.id()).isPresent())
+        .filter(view -> schemas.history().getReadySnapshotId(view) <= snapshotId)
+        .isPresent();
   }
 
   private static String formatRows(QueryResult result) {

@@ -1,7 +1,5 @@
 package io.snaproll.api.http;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.snaproll.cluster.LogFollower;
@@ -10,6 +8,7 @@ import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Erasures;
+import io.snaproll.lake.FeatureLevel;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
@@ -18,6 +17,7 @@ import io.snaproll.lake.PinLimits;
 import io.snaproll.lake.Rebuild;
 import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.lake.SnapshotTimeline;
+import io.snaproll.node.RequestKeys;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.ColumnType;
@@ -80,13 +80,25 @@ final class SnapshotEndpoints {
 
   CompletableFuture<ApiResponse> createPin(ApiRequest request) {
     JsonNode body = request.readObject(Set.of("snapshot_id", "ttl_seconds"));
+    Long snapshotId = readSnapshotId(body);
     return propose(
         new Command.CreatePin(
-            UUID.randomUUID().toString(),
-            readSnapshotId(body),
+            choosePinId(request, snapshotId).toString(),
+            snapshotId,
             readTtlMillis(request, body),
             request.caller().getPrincipal()),
         PinBody::new);
+  }
+
+  /** All attempts of a request with an idempotency key name one pin. */
+  private UUID choosePinId(ApiRequest request, @Nullable Long snapshotId) {
+    String key = request.head().headers().get(EventEndpoints.IDEMPOTENCY_KEY);
+    if (key == null || log.getState().getFeatureLevel() < FeatureLevel.RELEASE_5) {
+      return UUID.randomUUID();
+    }
+    Command.KeyedRequest digest =
+        RequestKeys.createOperationRequest("pin " + snapshotId, request.caller(), key);
+    return new UUID(digest.keyDigestHigh(), digest.keyDigestLow());
   }
 
   CompletableFuture<ApiResponse> renewPin(ApiRequest request, String pinId) {
@@ -110,14 +122,20 @@ final class SnapshotEndpoints {
     if (snapshotId != null && asOfMillis != null) {
       throw RequestException.invalid("snapshot_id and as_of exclude each other");
     }
-    if (snapshotId == null && asOfMillis == null) {
+    String key = request.head().headers().get(EventEndpoints.IDEMPOTENCY_KEY);
+    CompletableFuture<Long> taggedId;
+    if (snapshotId != null) {
+      taggedId = log.syncOrFail().thenApply(_ -> snapshotId);
+    } else if (asOfMillis != null) {
+      taggedId =
+          awaitCommitAfter(asOfMillis)
+              .thenApplyAsync(_ -> findFinalCommit(asOfMillis).snapshotId(), timelineExecutor);
+    } else if (key != null) {
+      taggedId =
+          commitKey(RequestKeys.createOperationRequest("tag " + name, request.caller(), key));
+    } else {
       return propose(new Command.CreateTag(name, null), this::describeTag);
     }
-    CompletableFuture<Long> taggedId =
-        asOfMillis == null
-            ? log.syncOrFail().thenApply(_ -> requireNonNull(snapshotId))
-            : awaitCommitAfter(asOfMillis)
-                .thenApplyAsync(_ -> findFinalCommit(asOfMillis).snapshotId(), timelineExecutor);
     return taggedId.thenComposeAsync(
         id -> {
           long baseSnapshotId = log.getState().getLatest().id();
@@ -125,6 +143,14 @@ final class SnapshotEndpoints {
               .thenApply(outcome -> describeOutcome(outcome, this::describeTag));
         },
         timelineExecutor);
+  }
+
+  /** Returns the snapshot of the first attempt that has committed the key, with no events. */
+  private CompletableFuture<Long> commitKey(Command.KeyedRequest key) {
+    Command commit =
+        new Command.CommitEvents(List.of(), 1, List.of(key), List.of(), lake.schema().version());
+    return Proposals.propose(proposer, commit)
+        .thenApply(outcome -> ((Outcome.EventsCommitted) outcome).snapshotIds()[0]);
   }
 
   private Command createTagCommand(String name, long snapshotId) {

@@ -5,6 +5,7 @@ import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
+import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.schema.Table;
 import io.snaproll.tool.verify.RowHistory;
 import io.snaproll.tool.verify.SnapshotSql;
@@ -47,6 +48,7 @@ final class DiffCommand extends BaseCommand {
     }
     SnapshotSql snapshot = SnapshotSql.load(lake, toId);
     Table table = rowOptions.getTable(snapshot.getSchema());
+    checkSameTable(lake.catalog().getVersions(), table, fromId);
     snapshot.checkComplete(table, fromId);
     snapshot.checkComplete(table, toId);
     Map<Integer, List<String>> filter = rowOptions.parseFilter(table);
@@ -57,6 +59,19 @@ final class DiffCommand extends BaseCommand {
       getErr().printf("%,d rows changed from snapshot %d to %d%n", rowCount, fromId, toId);
     }
     return 0;
+  }
+
+  /** The two tables of a reused name may have other keys and columns, so no rows describe it. */
+  private static void checkSameTable(SchemaCatalog.Versions versions, Table table, long fromId) {
+    Table earlier = versions.findSchema(fromId).findTable(table.name()).orElse(table);
+    if (earlier.id() != table.id()) {
+      int dropVersion = versions.getLatest().tables().get(earlier.id()).getDropVersion();
+      long dropId = versions.history().getFirstSnapshotId(dropVersion);
+      throw new IllegalArgumentException(
+          ("the table %s of --from was dropped at snapshot %d, and --to has another of that name;"
+                  + " run diff with --to %d, and with --from %d")
+              .formatted(table, dropId, dropId - 1, dropId));
+    }
   }
 
   private static long resolveSnapshotId(Lake lake, LakeState state, String option, String text) {

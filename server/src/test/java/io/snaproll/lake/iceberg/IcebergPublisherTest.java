@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.LocalTransport;
+import io.snaproll.common.Json;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
@@ -92,6 +93,32 @@ class IcebergPublisherTest {
       waitUntil(() -> lake.catalog().getVersions().history().purges().contains(0), TIMEOUT);
       publisher.publishIfDue();
       assertThat(lake.store().list(METADATA_PREFIX)).isEmpty();
+    }
+  }
+
+  @Test
+  void omitsTheTagsOfAnEarlierTableOfTheSameName(@TempDir Path directory) throws Exception {
+    LakeBuilder builder = new LakeBuilder(directory, DDL);
+    builder.commitEvents("{\"id\":1,\"version\":1}");
+    builder.commitPack();
+    Lake lake = builder.lake;
+    Member self = new Member("node", 1, "local", 0, List.of(Member.Role.values()));
+    try (SystemEnvironment environment = new SystemEnvironment(Throwable::printStackTrace)) {
+      Cluster cluster =
+          new Cluster(environment, new LocalTransport.Network().connect(self), lake, self);
+      cluster.start();
+      waitUntil(cluster.ownMembership()::isMember, TIMEOUT);
+      commit(cluster, new Command.CreateTag("before", null));
+      SchemaDefinition change =
+          SchemaDefinition.capture(lake.schema(), "DROP TABLE t CASCADE;" + DDL);
+      commit(cluster, Command.ChangeSchema.create(lake.schema(), change, 1));
+      commit(cluster, new Command.CreateTag("after", null));
+
+      new IcebergPublisher(environment, lake, cluster.log()).publishIfDue();
+
+      Path metadata = directory.resolve(METADATA_PREFIX + "v1.metadata.json");
+      assertThat(Json.MAPPER.readTree(metadata).path("refs").propertyNames())
+          .containsExactlyInAnyOrder("main", "after");
     }
   }
 
