@@ -249,6 +249,12 @@ final class ReadableViews {
     }
     long firstSnapshotId = versions.history().getFirstNamedSnapshotId(view);
     if (snapshotId < firstSnapshotId) {
+      // An earlier view may have had the name, and a tag of the snapshot would restore it.
+      if (snapshotId < log.getState().getOldestRetainedSnapshotId()
+          && !log.getState().isHeld(snapshotId)) {
+        return new RequestException(
+            ErrorCode.SNAPSHOT_EXPIRED, log.getState().describeExpiry(snapshotId));
+      }
       return new RequestException(
           ErrorCode.NOT_FOUND,
           ("view=%s does not exist at snapshot=%d; its first snapshot is %d. Building a view at an"
