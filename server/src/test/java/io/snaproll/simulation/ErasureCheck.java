@@ -6,9 +6,11 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import io.snaproll.lake.Erasure;
 import io.snaproll.lake.Erasures;
+import io.snaproll.lake.TablePurges;
 import io.snaproll.schema.RowBatch;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -72,15 +74,20 @@ final class ErasureCheck {
     return emailsByKey;
   }
 
-  /** Checks that the events of the whole lake have exactly the values that were not erased. */
-  void checkRetainedEmails(List<RowBatch> batches) {
+  /**
+   * Checks that the events of all tables but the purged have exactly the values that were not
+   * erased.
+   */
+  void checkRetainedEmails(List<RowBatch> batches, TablePurges purges) {
+    Multimap<RowKey, String> expected =
+        Multimaps.filterKeys(retainedEmails, key -> !purges.contains(key.tableId()));
     ErasureCheck actual = new ErasureCheck(scheduler, storage);
     batches.forEach(actual::recordEmails);
     scheduler.check(
-        actual.retainedEmails.asMap().equals(retainedEmails.asMap()),
+        actual.retainedEmails.asMap().equals(expected.asMap()),
         "the events have the emails %s, expected %s",
         actual.retainedEmails,
-        retainedEmails);
+        expected);
   }
 
   private void recordEmails(RowBatch batch) {

@@ -142,7 +142,7 @@ final class History implements Storage.Listener {
         scheduler.check(
             actual.equals(expected), "snapshot %d holds %s, expected %s", id, actual, expected);
       }
-      erasedValues.checkRetainedEmails(allBatches);
+      erasedValues.checkRetainedEmails(allBatches, purges);
     } catch (IOException e) {
       scheduler.fail("cannot read the lake: " + e.getMessage(), e);
     }
