@@ -10,6 +10,7 @@ import io.snaproll.lake.Command;
 import io.snaproll.lake.Erasures;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
+import io.snaproll.lake.SchemaHistory;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.LostRunException;
@@ -419,6 +420,8 @@ final class BucketReplica {
         && !checkpointing
         && nowMillis >= nextCheckpointMillis) {
       nextCheckpointMillis = computeNextMillis(context.checkpointIntervalMillis(), 0);
+      // Without events no flush repeats a compaction that lacked free space.
+      startLargeCompaction();
       List<Member> owners = context.bucketOwners().listHealthyOwners(bucketId);
       // The first checkpoint of a new bucket uploads every run.
       boolean awaitsDownload =
@@ -519,6 +522,7 @@ final class BucketReplica {
         context.purpose() == MergeContext.Purpose.LIVE ? MAX_UNFLUSHED_EMPTY_SNAPSHOT_COUNT : 1;
     boolean hasWork =
         countFlushableBytes() > 0
+            || hasUnflushedSchemaChange()
             || (delaysErasure() && getSnapshotId() >= durableEnd.snapshotId())
             || getSnapshotId() + 1 - durableEnd.snapshotId() >= maxEmptyCount;
     boolean endsGeneration =
@@ -528,6 +532,13 @@ final class BucketReplica {
         || endsGeneration
         || hasUnflushedOversizedChunk()
         || (hasWork && nowMillis >= nextFlushMillis);
+  }
+
+  /** A compaction frees the entries of a dropped view only if its last run has the drop. */
+  private boolean hasUnflushedSchemaChange() {
+    SchemaHistory history = context.lake().catalog().getVersions().history();
+    long changeId = history.getFirstSnapshotId(history.changes().size());
+    return durableEnd.snapshotId() <= changeId && changeId <= getSnapshotId();
   }
 
   /** The checkpoints of an operator bucket also retain the change logs that it reads. */

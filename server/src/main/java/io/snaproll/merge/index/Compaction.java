@@ -28,6 +28,11 @@ final class Compaction {
     return sizeBytes <= MAX_SMALL_OUTPUT_BYTES ? Tier.SMALL : Tier.LARGE;
   }
 
+  static long computeMaxOutputBytes(Tier tier, long freeDiskBytes) {
+    return Math.min(
+        tier == Tier.SMALL ? MAX_SMALL_OUTPUT_BYTES : MAX_OUTPUT_BYTES, freeDiskBytes / 2);
+  }
+
   /**
    * Returns how many of the newest runs are due to be merged: none, or at least two. Buckets grow
    * at the same rate, so their fan-ins differ, or their largest compactions would coincide.
@@ -36,8 +41,7 @@ final class Compaction {
    */
   static int countInputs(long[] runSizes, int bucketId, Tier tier, long freeDiskBytes) {
     int fanIn = MIN_FAN_IN + bucketId % FAN_IN_COUNT;
-    long maxOutputBytes =
-        Math.min(tier == Tier.SMALL ? MAX_SMALL_OUTPUT_BYTES : MAX_OUTPUT_BYTES, freeDiskBytes / 2);
+    long maxOutputBytes = computeMaxOutputBytes(tier, freeDiskBytes);
     int inputCount = 0;
     long newerBytes = 0;
     for (int i = runSizes.length - 1; i >= 0 && newerBytes + runSizes[i] <= maxOutputBytes; i--) {

@@ -60,6 +60,7 @@ final class FileKeyIndex implements KeyIndex {
   private final DownloadSettings downloadSettings;
   private final RunSet runSet = new RunSet();
   private final int initialErasureCount;
+  private final DeadEntries deadEntries;
   private volatile @Nullable PendingErasure scheduledErasure;
   private volatile boolean cancelled;
 
@@ -77,6 +78,7 @@ final class FileKeyIndex implements KeyIndex {
     this.directory = directory;
     this.checkpoints = checkpoints;
     initialErasureCount = lake.catalog().getErasures().countRequired();
+    deadEntries = new DeadEntries(() -> cancelled);
   }
 
   /** Opens the longest chain of runs in the directory, and deletes the other runs. */
@@ -187,12 +189,46 @@ final class FileKeyIndex implements KeyIndex {
             : runSet.leaseCompactionInputs(bucketId, tier, freeDiskBytes, this::computeDepth)) {
       if (!lease.runs.isEmpty()) {
         // Checked again, so that no input has an event after the erasure's cutoff.
-        mergeRuns(lease.runs, erasureLease == null ? null : findPendingErasure());
-        lease.runs.forEach(directoryCache::evict);
+        mergeRuns(
+            lease.runs,
+            sumOwnShare(lease.runs, Footer::entryCount),
+            sumOwnShare(lease.runs, Footer::entryBytes),
+            erasureLease == null ? null : findPendingErasure());
       }
     }
-    loadDirectories(tier);
     deleteUnusedRuns();
+    if (tier == Tier.LARGE && tryRemoveDeadEntries()) {
+      deleteUnusedRuns();
+      loadDirectories(Tier.SMALL);
+    }
+    loadDirectories(tier);
+  }
+
+  /** It needs free space only for the entries that stay. */
+  private boolean tryRemoveDeadEntries() throws IOException {
+    SchemaCatalog.Versions versions = lake.catalog().getVersions();
+    try (RunSet.Lease free = runSet.leaseFreeRuns()) {
+      List<Run> runs = free.runs;
+      if (runs.size() < 2 || versions.getLatest().version() == 0) {
+        return false;
+      }
+      DeadEntries.Plan plan =
+          deadEntries.planCompaction(
+              runs,
+              versions,
+              selectLiveViews(runs.getLast().range().lastSnapshotId()),
+              Compaction.computeMaxOutputBytes(Tier.LARGE, directory.toFile().getUsableSpace()));
+      if (plan == null) {
+        return false;
+      }
+      try (RunSet.Lease inputs =
+          runSet.tryLeaseInputs(runs.subList(runs.size() - plan.inputCount(), runs.size()))) {
+        if (inputs != null) {
+          mergeRuns(inputs.runs, plan.entryCount(), plan.entryBytes(), null);
+        }
+        return inputs != null;
+      }
+    }
   }
 
   @Override
@@ -302,15 +338,17 @@ final class FileKeyIndex implements KeyIndex {
         : null;
   }
 
-  private void mergeRuns(List<Run> inputs, @Nullable PendingErasure erasure) throws IOException {
+  /** {@code entryCount} and {@code entryBytes} estimate the output. */
+  private void mergeRuns(
+      List<Run> inputs, long entryCount, long entryBytes, @Nullable PendingErasure erasure)
+      throws IOException {
     Range range =
         new Range(
             inputs.getFirst().range().baseSnapshotId(), inputs.getLast().range().lastSnapshotId());
-    long entryCount = sumOwnShare(inputs, Footer::entryCount);
-    long entryBytes = sumOwnShare(inputs, Footer::entryBytes);
+    // An empty value deletes a page, which needs no entry once no older run exists.
     Predicate<EntryCursor> filter =
         BucketLayout.isOperator(bucketId)
-            ? selectLivePages(range)
+            ? entry -> entry.valueOffset < entry.end || range.baseSnapshotId() > 0
             : selectOwnKeys(inputs, range).and(selectLiveTables(range));
     createRun(
         RunName.ofCompleteRun(range),
@@ -323,10 +361,14 @@ final class FileKeyIndex implements KeyIndex {
               writer.setErasure(erasure.number(), erasure.factory().createRewriter());
             }
             Compaction.merge(
-                inputs, filter.and(selectUnfinishedBackfills(range)), writer, () -> cancelled);
+                inputs,
+                filter.and(selectLiveViews(range.lastSnapshotId())),
+                writer,
+                () -> cancelled);
             writer.finish();
           }
         });
+    inputs.forEach(directoryCache::evict);
   }
 
   /** Leases all runs once after the drop of a table, whose keys may be in any of them. */
@@ -381,10 +423,16 @@ final class FileKeyIndex implements KeyIndex {
     return key.position() < entry.keyEnd ? tableId : -1;
   }
 
+  /** Rejects the entries of the backfills and arrangements that end by {@code snapshotId}. */
+  private Predicate<EntryCursor> selectLiveViews(long snapshotId) {
+    return BucketLayout.isOperator(bucketId)
+        ? selectLivePages(snapshotId).and(selectUnfinishedBackfills(snapshotId))
+        : selectUnfinishedBackfills(snapshotId);
+  }
+
   /** No later snapshot reads the entries of a view that has all its steps or is dropped. */
-  private Predicate<EntryCursor> selectUnfinishedBackfills(Range range) {
+  private Predicate<EntryCursor> selectUnfinishedBackfills(long snapshotId) {
     SchemaCatalog.Versions versions = lake.catalog().getVersions();
-    long snapshotId = range.lastSnapshotId();
     return entry -> {
       int viewId = BackfillKeys.findViewId(entry);
       Backfill backfill = viewId < 0 ? null : versions.history().backfills().get(viewId);
@@ -401,19 +449,14 @@ final class FileKeyIndex implements KeyIndex {
     return entry -> !wasSplit || entry.array[entry.keyOffset] == 0 || keys.containsHash(entry.hash);
   }
 
-  /**
-   * An operator bucket's key starts with its arrangement's id, or with 0. An empty value deletes a
-   * page, which needs no entry once no older run exists.
-   */
-  private Predicate<EntryCursor> selectLivePages(Range range) {
-    Schema.Dataflow dataflow =
-        lake.catalog().getVersions().findSchema(range.lastSnapshotId()).dataflow();
+  /** An operator bucket's key starts with its arrangement's id, or with 0. */
+  private Predicate<EntryCursor> selectLivePages(long snapshotId) {
+    Schema.Dataflow dataflow = lake.catalog().getVersions().findSchema(snapshotId).dataflow();
     return entry -> {
       ByteReader key = new ByteReader(entry.array);
       key.seek(entry.keyOffset);
       int arrangementId = key.readUnsignedInt();
-      return (arrangementId == 0 || !dataflow.isDropped(arrangementId))
-          && (entry.valueOffset < entry.end || range.baseSnapshotId() > 0);
+      return arrangementId == 0 || !dataflow.isDropped(arrangementId);
     };
   }
 

@@ -62,13 +62,7 @@ final class RunSet {
    */
   synchronized Lease leaseCompactionInputs(
       int bucketId, Tier tier, long freeDiskBytes, ToIntFunction<Run> depthFunction) {
-    Predicate<Run> isFree = this::isFree;
-    List<Run> complete =
-        runs.reversed().stream().takeWhile(run -> run.getDownload() == null).toList().reversed();
-    List<Run> free =
-        tier == Tier.LARGE
-            ? complete.stream().takeWhile(isFree).toList()
-            : complete.reversed().stream().takeWhile(isFree).toList().reversed();
+    List<Run> free = listFreeRuns(tier);
     long[] sizes = free.stream().mapToLong(Run::sizeBytes).toArray();
     int[] depths = free.stream().mapToInt(depthFunction).toArray();
     int inputCount =
@@ -76,6 +70,27 @@ final class RunSet {
             Compaction.countInputs(sizes, bucketId, tier, freeDiskBytes),
             Compaction.countInputsAfterSplit(sizes, depths, tier, freeDiskBytes));
     return new Lease(free.subList(free.size() - inputCount, free.size()), true);
+  }
+
+  /** Leases the runs that a large compaction could take now, only to read them. */
+  synchronized Lease leaseFreeRuns() {
+    return new Lease(listFreeRuns(Tier.LARGE), false);
+  }
+
+  /** Returns null if a compaction has taken one of {@code inputs} meanwhile. */
+  synchronized @Nullable Lease tryLeaseInputs(List<Run> inputs) {
+    return runs.containsAll(inputs) && inputs.stream().allMatch(this::isFree)
+        ? new Lease(inputs, true)
+        : null;
+  }
+
+  private List<Run> listFreeRuns(Tier tier) {
+    Predicate<Run> isFree = this::isFree;
+    List<Run> complete =
+        runs.reversed().stream().takeWhile(run -> run.getDownload() == null).toList().reversed();
+    return tier == Tier.LARGE
+        ? complete.stream().takeWhile(isFree).toList()
+        : complete.reversed().stream().takeWhile(isFree).toList().reversed();
   }
 
   /**

@@ -46,12 +46,12 @@ final class RunWriter implements AutoCloseable {
   private long bulkSnapshotId;
   private KeyIndex.@Nullable Rewriter rewriter;
 
-  /** The limits size the directory; the run may have fewer entries. */
-  RunWriter(Path file, Identity identity, long maxEntryCount, long maxEntryBytes)
+  /** The estimates size the directory; the run may have any number of entries. */
+  RunWriter(Path file, Identity identity, long estimatedCount, long estimatedBytes)
       throws IOException {
     this.identity = identity;
     seed = identity.computeSeed();
-    blockCount = RunLayout.computeBlockCount(maxEntryCount, maxEntryBytes);
+    blockCount = RunLayout.computeBlockCount(estimatedCount, estimatedBytes);
     blocksFileOffset = (blockCount + 1L) * Slots.SLOT_BYTES;
     channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE);
   }
