@@ -93,6 +93,7 @@ public final class Peers {
    *     the past; {@code Long.MAX_VALUE} without one
    * @param rebuildPercents by key bucket, how far the node has built the index of {@code
    *     generationId}; empty unless a rebuild is at that phase
+   * @param missingDiskBytes the free space that its disk lacks for a backfill; absent in release 4
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record MergeProgress(
@@ -102,10 +103,15 @@ public final class Peers {
       long[] operatorSnapshotIds,
       long minOperatorSnapshotId,
       long generationId,
-      int[] rebuildPercents) {
+      int[] rebuildPercents,
+      Long missingDiskBytes) {
     public static final MergeProgress NONE =
         new MergeProgress(
-            new long[0], List.of(), false, new long[0], Long.MAX_VALUE, 0, new int[0]);
+            new long[0], List.of(), false, new long[0], Long.MAX_VALUE, 0, new int[0], 0L);
+
+    public MergeProgress {
+      missingDiskBytes = Objects.requireNonNullElse(missingDiskBytes, 0L);
+    }
 
     public long getSnapshotId(int bucketId) {
       boolean isOperator = BucketLayout.isOperator(bucketId);

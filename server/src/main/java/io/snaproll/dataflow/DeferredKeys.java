@@ -88,13 +88,16 @@ final class DeferredKeys {
       for (Delta delta : changes.deltas) {
         (delta.row().compareValues(cursor) <= 0 ? newDeltas : oldDeltas).add(delta);
       }
-      pairings.add(createPairing(changes.tree, newDeltas, versions.newRows().openTree(smallTree)));
+      pairings.add(
+          createPairing(changes.tree, newDeltas, versions.newRows().openTree(smallTree), false));
     }
-    pairings.add(createPairing(changes.tree, oldDeltas, versions.oldRows().openTree(smallTree)));
+    pairings.add(
+        createPairing(changes.tree, oldDeltas, versions.oldRows().openTree(smallTree), false));
     return true;
   }
 
-  static Pairing createPairing(RowTree largeTree, List<Delta> deltas, RowTree version) {
-    return new Pairing(largeTree, deltas, version, Results.PAIRS_AND_OWN_PADDING);
+  static Pairing createPairing(
+      RowTree largeTree, List<Delta> deltas, RowTree version, boolean canPause) {
+    return new Pairing(largeTree, deltas, version, Results.PAIRS_AND_OWN_PADDING, canPause);
   }
 }

@@ -149,7 +149,7 @@ final class JoinSide {
         && ownDeferredKeys.tryDeferChanges(key, otherTree)) {
       results = Results.OWN_PADDING;
     }
-    pairings.add(new Pairing(key.tree, key.deltas, otherTree, results));
+    pairings.add(new Pairing(key.tree, key.deltas, otherTree, results, false));
   }
 
   private boolean padsOwnRowsOf(Pairing key) {
@@ -193,7 +193,8 @@ final class JoinSide {
 
   private Step pairDelta(Pairing key, OperatorOutput output) throws IOException {
     Delta delta = key.deltas().get(deltaIndex);
-    if (budget != null && !budget.tryAddPairs(delta.weight(), otherWeight, output)) {
+    if (budget != null
+        && !budget.tryAddPairs(delta.weight(), otherWeight, key.canPause(), output)) {
       return Step.OPEN_KEY;
     }
     long weight = Math.multiplyExact(delta.weight(), otherWeight);
@@ -233,7 +234,7 @@ final class JoinSide {
       }
       return Step.READ_OTHER_ROW;
     }
-    if (budget != null && !budget.tryAddPairs(1, 1, output)) {
+    if (budget != null && !budget.tryAddPairs(1, 1, key.canPause(), output)) {
       return Step.OPEN_KEY;
     }
     if (own.readWeight(row) != 0) {

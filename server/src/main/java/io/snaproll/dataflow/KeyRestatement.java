@@ -17,6 +17,15 @@ final class KeyRestatement {
   private static final int MAX_SLICE_ROW_COUNT = 128;
   private static final int MAX_SLICE_BYTES = 64 << 10;
 
+  /** From plan version 2, a pair counts once for each {@link #BYTES_PER_PAIR} beyond this size. */
+  private static final int SHORT_PAIR_BYTES = 128;
+
+  /** Later stages copy and compare a long text several times. */
+  private static final int BYTES_PER_PAIR = 16;
+
+  /** From plan version 2, a small side that has outgrown its page has a version up to this size. */
+  private static final int MAX_VERSION_PAGE_COUNT = 1024;
+
   final byte[] key;
   private final DeferredKeys keys;
   private final RowTree smallTree;
@@ -28,7 +37,11 @@ final class KeyRestatement {
 
   private final KeyVersion retractedRows;
   private final @Nullable KeyVersion addedRows;
+  private final boolean limitsOnlyDelay;
   private final int pairCountPerRow;
+
+  /** Of the small side's rows with which each row is paired. */
+  private final long pairedBytes;
 
   /** Null once the key is finished. */
   private @Nullable TreeCursor rows;
@@ -41,8 +54,10 @@ final class KeyRestatement {
       byte[] key,
       Versions versions,
       @Nullable EncodedRow cursor,
-      boolean padsLargeSide)
+      boolean padsLargeSide,
+      boolean limitsOnlyDelay)
       throws IOException {
+    this.limitsOnlyDelay = limitsOnlyDelay;
     this.keys = keys;
     this.key = key;
     this.cursor = cursor;
@@ -59,6 +74,8 @@ final class KeyRestatement {
       addedRows = target.removeCommonRows(oldRows);
     }
     pairCountPerRow = retractedRows.countRows() + (addedRows == null ? 1 : addedRows.countRows());
+    pairedBytes =
+        retractedRows.getValue().length + (addedRows == null ? 0L : addedRows.getValue().length);
     rows =
         target != null && target.hasEqualRows(oldRows) ? null : new TreeCursor(largeTree, cursor);
   }
@@ -92,16 +109,26 @@ final class KeyRestatement {
         retractions.add(new Delta(row, -weight, 0));
         additions.add(new Delta(row, weight, 0));
         cursor = row;
-        pairCount += pairCountPerRow;
+        pairCount += countPairs(row);
         bytes += row.countBytes();
       }
     }
     largeSide.addPairing(
-        DeferredKeys.createPairing(largeTree, retractions, retractedRows.openTree(smallTree)));
+        DeferredKeys.createPairing(
+            largeTree, retractions, retractedRows.openTree(smallTree), canPause()));
     largeSide.addPairing(
         DeferredKeys.createPairing(
-            largeTree, additions, addedRows == null ? smallTree : addedRows.openTree(smallTree)));
+            largeTree,
+            additions,
+            addedRows == null ? smallTree : addedRows.openTree(smallTree),
+            canPause()));
     return pairCount;
+  }
+
+  private long countPairs(EncodedRow row) {
+    long excessBytes =
+        pairedBytes + (long) pairCountPerRow * (key.length + row.countBytes() - SHORT_PAIR_BYTES);
+    return pairCountPerRow + (limitsOnlyDelay ? Math.max(0, excessBytes) / BYTES_PER_PAIR : 0);
   }
 
   /** Stores the key's versions, or removes it. Returns the cursor of an unfinished key. */
@@ -120,6 +147,17 @@ final class KeyRestatement {
   }
 
   private @Nullable KeyVersion readCurrentRows() throws IOException {
-    return smallTree.isLarge() ? null : keys.smallSide.readVersion(smallTree, List.of());
+    return !smallTree.isLarge() || (limitsOnlyDelay && fitsVersion(smallTree))
+        ? keys.smallSide.readVersion(smallTree, List.of())
+        : null;
+  }
+
+  private static boolean fitsVersion(RowTree tree) throws IOException {
+    long remainingBytes = (long) MAX_VERSION_PAGE_COUNT * tree.layout.pageBytes();
+    TreeCursor rows = new TreeCursor(tree);
+    for (EncodedRow row; remainingBytes >= 0 && (row = rows.readNextRow()) != null; ) {
+      remainingBytes -= row.countBytes();
+    }
+    return remainingBytes >= 0;
   }
 }

@@ -9,6 +9,7 @@ import io.snaproll.schema.SharedFlow;
 import io.snaproll.schema.View;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The weighted rows that one operator has computed, and the flows that take them to their targets.
@@ -32,6 +33,7 @@ final class OperatorRows {
   private final Contribution[] contributions;
   private final RowBatch rows;
   private final LongArrayList weights = new LongArrayList();
+  private @Nullable PairBudget budget;
   private int sizeBytes;
   private int flowIndex;
   private int rowIndex;
@@ -48,6 +50,10 @@ final class OperatorRows {
             .map(flow -> new Contribution(flow.projection()))
             .toArray(Contribution[]::new);
     rows = new RowBatch(operator.rows());
+  }
+
+  void setBudget(PairBudget joinBudget) {
+    budget = joinBudget;
   }
 
   boolean readsColumn(int columnIndex) {
@@ -90,6 +96,9 @@ final class OperatorRows {
           return false;
         }
         appendRow(flows.get(flowIndex), contributions[flowIndex], output);
+        if (remainingWeight != 0 && budget != null && !budget.tryAddWeightPart(output)) {
+          remainingWeight = 0;
+        }
         rowIndex += remainingWeight == 0 ? 1 : 0;
       }
       contributions[flowIndex].releaseTexts();

@@ -9,17 +9,41 @@ import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the pairs of rows that the joins of two arrangements try in one snapshot and bucket.
- * Beyond {@link ViewPlan.Budgets#maxPairCount} it fails their views, and stores an entry that stops
- * the joins for good: 0, 0xFF and the two ids. One thread at a time uses it.
+ * Counts the pairs of rows that a join tries in one snapshot and bucket. Beyond {@link
+ * ViewPlan.Budgets#maxPairCount} it fails the join's views, and stores an entry that stops the join
+ * for good: 0, 0xFF and the {@link Id}. One thread at a time uses it.
+ *
+ * <p>From plan version 2 it counts only what delays the snapshot. So equal rows count once, and a
+ * restatement that can pause counts nothing. The weights have a far higher limit of their own,
+ * which keeps their sums within 64 bits.
  */
 final class PairBudget {
   private static final byte[] EXCEEDED_VALUE = {1};
 
   /** Weights multiply at little cost, so the limit of stored pairs is lower by this factor. */
   private static final int MIN_PAIR_COST = 4;
+
+  private static final long WEIGHT_FACTOR = 1 << 15;
+
+  /** A backfill keeps its steps near 1% of the limit that this gives, but cannot predict each. */
+  private static final long STEP_PAIR_FACTOR = 16;
+
+  /** Weights take no time, so a backfill's steps do not follow them. */
+  private static final long STEP_WEIGHT_FACTOR = 1 << 10;
+
+  /** {@code joinId} is null in plan version 1, whose joins of two arrangements share a budget. */
+  record Id(int leftId, int rightId, long maxPairCount, @Nullable Integer joinId) {
+    static Id ofJoin(ViewPlan.Join join, boolean limitsOnlyDelay) {
+      return new Id(
+          join.leftId(),
+          join.rightId(),
+          join.budgets().maxPairCount(),
+          limitsOnlyDelay ? join.id() : null);
+    }
+  }
 
   private enum State {
     UNREAD,
@@ -29,20 +53,26 @@ final class PairBudget {
 
   private final PageStore store;
   private final long maxPairCount;
+  private final boolean limitsOnlyDelay;
   private final byte[] key;
   private final Set<View> views = new LinkedHashSet<>();
   private State state = State.UNREAD;
-  private long pairCount;
+  private long remainingPairCount;
+  private long remainingWeight;
 
-  PairBudget(PageStore store, ViewPlan.Join join) {
+  PairBudget(PageStore store, Id id) {
     this.store = store;
-    maxPairCount = join.budgets().maxPairCount();
+    maxPairCount = id.maxPairCount();
+    limitsOnlyDelay = id.joinId() != null;
     ByteWriter writer = new ByteWriter();
     writer.writeByte(0);
     writer.writeByte(0xFF);
-    writer.writeUnsigned(join.leftId());
-    writer.writeUnsigned(join.rightId());
+    writer.writeUnsigned(id.leftId());
+    writer.writeUnsigned(id.rightId());
     writer.writeUnsigned(maxPairCount);
+    if (id.joinId() != null) {
+      writer.writeUnsigned(id.joinId());
+    }
     key = writer.toByteArray();
   }
 
@@ -54,8 +84,11 @@ final class PairBudget {
     return views;
   }
 
-  void beginSnapshot() {
-    pairCount = 0;
+  void beginSnapshot(RestatementSchedule schedule) {
+    boolean isStep = limitsOnlyDelay && schedule.hasBackfillStep(views.iterator().next());
+    remainingPairCount = LongMath.saturatedMultiply(maxPairCount, isStep ? STEP_PAIR_FACTOR : 1);
+    remainingWeight =
+        LongMath.saturatedMultiply(maxPairCount, WEIGHT_FACTOR * (isStep ? STEP_WEIGHT_FACTOR : 1));
   }
 
   boolean isExceeded() throws IOException {
@@ -66,10 +99,25 @@ final class PairBudget {
   }
 
   /** Counts the pairs of two weighted rows. Returns false if they exceed the budget. */
-  boolean tryAddPairs(long weight, long otherWeight, OperatorOutput output) {
+  boolean tryAddPairs(long weight, long otherWeight, boolean canPause, OperatorOutput output) {
     long count = LongMath.saturatedMultiply(Math.abs(weight), Math.abs(otherWeight));
-    pairCount = LongMath.saturatedAdd(pairCount, Math.max(MIN_PAIR_COST, count));
-    if (pairCount <= maxPairCount) {
+    return limitsOnlyDelay
+        ? trySpend(canPause ? 0 : MIN_PAIR_COST, count, output)
+        : trySpend(Math.max(MIN_PAIR_COST, count), 0, output);
+  }
+
+  /** Counts a further part of a weight, whose product with an addend exceeds 64 bits. */
+  boolean tryAddWeightPart(OperatorOutput output) {
+    return !limitsOnlyDelay || trySpend(1, 0, output);
+  }
+
+  private boolean trySpend(long pairCount, long weight, OperatorOutput output) {
+    if (state == State.EXCEEDED) {
+      return false;
+    }
+    if (pairCount <= remainingPairCount && weight <= remainingWeight) {
+      remainingPairCount -= pairCount;
+      remainingWeight -= weight;
       return true;
     }
     state = State.EXCEEDED;

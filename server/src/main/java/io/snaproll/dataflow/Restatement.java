@@ -23,6 +23,7 @@ final class Restatement {
   private final DeferredKeyStore store;
   private final JoinSide largeSide;
   private final ViewPlan.Budgets budgets;
+  private final boolean limitsOnlyDelay;
 
   /** Whether the last finished snapshot left keys. */
   private boolean isUnfinished;
@@ -35,7 +36,13 @@ final class Restatement {
   private Position position = Position.START;
   private @Nullable KeyRestatement current;
 
-  Restatement(DeferredKeys keys, JoinSide largeSide, List<View> views, ViewPlan.Budgets budgets) {
+  Restatement(
+      DeferredKeys keys,
+      JoinSide largeSide,
+      List<View> views,
+      ViewPlan.Budgets budgets,
+      boolean limitsOnlyDelay) {
+    this.limitsOnlyDelay = limitsOnlyDelay;
     this.keys = keys;
     this.largeSide = largeSide;
     this.views = views;
@@ -107,7 +114,8 @@ final class Restatement {
         requireNonNull(key),
         requireNonNull(store.findVersions(key)),
         position.cursor(),
-        largeSide.padsOwnRows());
+        largeSide.padsOwnRows(),
+        limitsOnlyDelay);
   }
 
   private void advanceKey(KeyRestatement key) throws IOException {

@@ -38,14 +38,12 @@ public final class Stage {
    */
   public record Sizes(int pageBytes, long batchBytes, long cacheBytes) {}
 
-  private record BudgetId(int leftId, int rightId, long maxPairCount) {}
-
   private final Sizes sizes;
   private final PageCache pages;
   private final TreeEditor editor;
   private final Int2ObjectMap<ArrangementUpdater> updatersById = new Int2ObjectOpenHashMap<>();
   private final List<ArrangementUpdater> updaters = new ArrayList<>();
-  private final Map<BudgetId, PairBudget> budgets = new HashMap<>();
+  private final Map<PairBudget.Id, PairBudget> budgets = new HashMap<>();
   private final List<Restatement> restatements = new ArrayList<>();
   private final StoredSizes storedSizes;
   private final PendingGroups pendingGroups = new PendingGroups();
@@ -85,13 +83,13 @@ public final class Stage {
     nextRestatementIndex = restatements.size();
   }
 
-  public void beginSnapshot() throws IOException {
+  public void beginSnapshot(RestatementSchedule snapshotSchedule) throws IOException {
     storedSizes.loadSizes();
     for (Restatement restatement : restatements) {
       restatement.beginSnapshot();
     }
     updaters.forEach(ArrangementUpdater::beginSnapshot);
-    budgets.values().forEach(PairBudget::beginSnapshot);
+    budgets.values().forEach(budget -> budget.beginSnapshot(snapshotSchedule));
   }
 
   /** Adds the records of {@code destinationId}. {@link #resume} must have returned true. */
@@ -190,13 +188,19 @@ public final class Stage {
 
   private void addJoin(
       ViewPlan.Join join, OperatorRows rows, ArrangementUpdater left, ArrangementUpdater right) {
-    PairBudget budget = findBudget(join, rows.views);
+    PairBudget budget = findBudget(join, rows);
     List<DeferredKeys> deferredKeys =
         List.of(createDeferredKeys(join, left, right), createDeferredKeys(join, right, left));
     for (int i = 0; i < 2; i++) {
       JoinSide side = new JoinSide(rows, i, deferredKeys, budget);
       (i == 0 ? left : right).addJoin(side, join.budgets().sumsGroups());
-      restatements.add(new Restatement(deferredKeys.get(1 - i), side, rows.views, join.budgets()));
+      restatements.add(
+          new Restatement(
+              deferredKeys.get(1 - i),
+              side,
+              rows.views,
+              join.budgets(),
+              rows.operator.limitsOnlyDelay()));
     }
   }
 
@@ -223,15 +227,16 @@ public final class Stage {
         });
   }
 
-  private @Nullable PairBudget findBudget(ViewPlan.Join join, List<View> views) {
+  private @Nullable PairBudget findBudget(ViewPlan.Join join, OperatorRows rows) {
     if (join.budgets().maxPairCount() == 0) {
       return null;
     }
     PairBudget budget =
         budgets.computeIfAbsent(
-            new BudgetId(join.leftId(), join.rightId(), join.budgets().maxPairCount()),
-            _ -> new PairBudget(pages.store, join));
-    budget.addViews(views);
+            PairBudget.Id.ofJoin(join, rows.operator.limitsOnlyDelay()),
+            id -> new PairBudget(pages.store, id));
+    budget.addViews(rows.views);
+    rows.setBudget(budget);
     return budget;
   }
 

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param stepCount a phase has at most this many steps
  * @param stepSnapshotIds see {@link ListedSteps}
  * @param progress null before the first {@link BackfillStep}
- * @param confirmedBucketIds the buckets that merged every step without an overflow
+ * @param confirmedBucketIds the buckets that merged every step without a failure; from feature
+ *     level 5 also operator buckets
  * @param readySnapshotId the first snapshot at which the view can be read, or {@link #NOT_READY}
  * @param failure the overflow for which the view was dropped
  */
@@ -140,11 +141,16 @@ public record Backfill(
     return withSteps(getListedSteps().addStep(stepIndex, entryId).snapshotIds(), null);
   }
 
-  /** A view that is ready needs no list of buckets. */
-  Backfill confirm(int bucketId, int bucketCount, long snapshotId) {
+  /**
+   * The view is ready once all key buckets have confirmed, and all operator buckets of its {@code
+   * stageCount} stages. It then needs no list of buckets.
+   */
+  Backfill confirm(int bucketId, BucketLayout layout, int stageCount, long snapshotId) {
     List<Integer> bucketIds =
         Stream.concat(confirmedBucketIds.stream(), Stream.of(bucketId)).distinct().toList();
-    return bucketIds.size() == bucketCount
+    long confirmedCount =
+        bucketIds.stream().filter(id -> layout.getStage(id) <= stageCount).count();
+    return confirmedCount == layout.countBuckets() + (long) stageCount * layout.initialCount()
         ? withOutcome(List.of(), snapshotId, null)
         : withOutcome(bucketIds, NOT_READY, null);
   }

@@ -23,6 +23,11 @@ public final class BackfillSteps {
     this.states = states;
   }
 
+  /** Returns the {@link FeatureLevel} at which the buckets report their steps. */
+  public int getFeatureLevel() {
+    return states.get().getFeatureLevel();
+  }
+
   /** Returns false only if the snapshot has no step, of any feature level. Does not block. */
   public boolean mayHaveStep(long snapshotId) {
     SchemaHistory history = catalog.getVersions().history();

@@ -240,8 +240,19 @@ public sealed interface Command {
 
   /**
    * Confirms that a bucket has merged every step of a view, or drops the view for {@code failure}.
+   *
+   * @param stageCount the stages whose operator buckets must confirm too. From feature level 5.
    */
-  record ReportBackfill(int viewId, int bucketId, @Nullable String failure) implements Command {}
+  record ReportBackfill(
+      int viewId,
+      int bucketId,
+      @Nullable String failure,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer stageCount)
+      implements Command {
+    public ReportBackfill(int viewId, int bucketId, @Nullable String failure) {
+      this(viewId, bucketId, failure, null);
+    }
+  }
 
   /** Sets this snapshot's {@link BackfillStep#restatedPairCount}. From feature level 4. */
   record TakeRestatementStep(long pairCount) implements Command {}

@@ -1,6 +1,7 @@
 package io.snaproll.lake;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -144,14 +145,20 @@ final class SchemaChanges {
     return new Outcome.Applied();
   }
 
+  /** From feature level 5, a replacement also fails while it is ready and waits for the others. */
   Outcome report(Command.ReportBackfill command, long entryId, int featureLevel) {
-    Backfill backfill = findActiveBackfill(command.viewId());
+    boolean hasRelease5Rules = featureLevel >= FeatureLevel.RELEASE_5;
+    Backfill backfill =
+        hasRelease5Rules && history.replacedIdsById().containsKey(command.viewId())
+            ? history.backfills().get(command.viewId())
+            : findActiveBackfill(command.viewId());
     if (backfill != null && command.failure() != null) {
       failView(backfill, command.failure(), entryId, featureLevel);
-    } else if (backfill != null) {
+    } else if (backfill != null && !backfill.isReady()) {
+      int stageCount = hasRelease5Rules ? requireNonNullElse(command.stageCount(), 0) : 0;
       history =
           history.putBackfill(
-              backfill.confirm(command.bucketId(), getBucketLayout().countBuckets(), entryId),
+              backfill.confirm(command.bucketId(), getBucketLayout(), stageCount, entryId),
               entryId);
     }
     return new Outcome.Applied();

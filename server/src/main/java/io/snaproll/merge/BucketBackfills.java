@@ -136,6 +136,11 @@ final class BucketBackfills implements RestatementSchedule {
   }
 
   @Override
+  public boolean hasBackfillStep(View view) {
+    return viewsById.containsKey(view.id()) && findStep(view) != null;
+  }
+
+  @Override
   public long readStepPairCount(View view) throws IOException {
     return findStep(view) != null
         ? RESTATED_PAIR_COUNT_PER_STEP

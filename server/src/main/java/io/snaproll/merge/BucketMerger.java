@@ -34,6 +34,7 @@ final class BucketMerger implements Merger {
   private final Lake lake;
   private final BucketEntries entries;
   private final BucketBackfills backfills;
+  private final BackfillReports backfillReports;
   private final LongAdder staleEventCount;
   private final SchemaCatalog catalog;
   private final BucketEraser eraser;
@@ -115,6 +116,7 @@ final class BucketMerger implements Merger {
     this.staleEventCount = staleEventCount;
     entries = new BucketEntries(index);
     backfills = new BucketBackfills(lake, steps, entries, bucketId);
+    backfillReports = new BackfillReports(lake, steps::getFeatureLevel, bucketId);
     codecs =
         new RowCodecCache(
             key -> entries.get(key, 0),
@@ -154,18 +156,17 @@ final class BucketMerger implements Merger {
   /** An overflow is an entry of the index, so a restored replica reports it too. */
   @Override
   public List<Command> listReports(long snapshotId) throws IOException {
-    List<Command> reports = new ArrayList<>();
+    List<Command.ReportBackfill> reports =
+        new ArrayList<>(backfillReports.listConfirmations(snapshotId));
     for (Backfill backfill : catalog.getVersions().listActiveBackfills()) {
       byte[] overflow = entries.get(ViewProjector.createOverflowKey(backfill.viewId()), 0);
       if (overflow != null) {
         String failure = ViewProjector.decodeOverflow(overflow);
+        reports.removeIf(confirmation -> confirmation.viewId() == backfill.viewId());
         reports.add(new Command.ReportBackfill(backfill.viewId(), bucketId, failure));
-      } else if (backfill.hasAllSteps(snapshotId)
-          && !backfill.confirmedBucketIds().contains(bucketId)) {
-        reports.add(new Command.ReportBackfill(backfill.viewId(), bucketId, null));
       }
     }
-    return reports;
+    return List.copyOf(reports);
   }
 
   /**

@@ -49,6 +49,7 @@ public final class MergeService implements AutoCloseable {
   private final VersionServer versionServer;
   private final ChangeRegenerator regenerator;
   private final SumBuilder sumBuilder;
+  private final BackfillReserve backfillReserve;
   private final Map<Long, KeyGeneration> generationsById = new LinkedHashMap<>();
   private final BucketGroup<Bucket> operators;
 
@@ -82,6 +83,7 @@ public final class MergeService implements AutoCloseable {
     regenerator =
         new ChangeRegenerator(context.toRegenerationContext(), factory.createScratchFactory());
     sumBuilder = new SumBuilder(context);
+    backfillReserve = new BackfillReserve(factory::measureFreeDiskBytes, environment.heapBytes());
     Generation anyGeneration = new Generation(lake, Generation.ANY);
     operators =
         new BucketGroup<>(
@@ -286,7 +288,10 @@ public final class MergeService implements AutoCloseable {
             rebuild.generationId(),
             rebuild.phase() == FullRebuild.Phase.KEY_INDEXES
                 ? requireNonNull(generationsById.get(rebuild.generationId())).listPercents()
-                : new int[0]));
+                : new int[0],
+            backfillReserve.measureMissingBytes(
+                context.getNowMillis(),
+                () -> !lake.catalog().getVersions().listActiveBackfills().isEmpty())));
     caughtUp = ownMembership.isActingMember() && !isLagging;
   }
 }

@@ -11,6 +11,7 @@ import io.snaproll.runtime.Environment;
 import io.snaproll.schema.Schema;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
@@ -33,6 +34,7 @@ final class OperatorMerger implements Merger {
   private final int destinationId;
   private final BucketEntries entries;
   private final BucketBackfills backfills;
+  private final BackfillReports backfillReports;
   private ErasedViews erasedViews;
   private final Deque<Input> inputs = new ArrayDeque<>();
   private int changeIndex;
@@ -61,6 +63,7 @@ final class OperatorMerger implements Merger {
     destinationId = BucketLayout.toDestinationId(bucketId, lake.config().shardCount());
     entries = new BucketEntries(index);
     backfills = new BucketBackfills(lake, steps, entries, bucketId);
+    backfillReports = new BackfillReports(lake, steps::getFeatureLevel, bucketId);
     erasedViews = ErasedViews.fromCatalog(lake.catalog());
   }
 
@@ -107,9 +110,11 @@ final class OperatorMerger implements Merger {
 
   @Override
   public List<Command> listReports(long snapshotId) {
-    return report.updates(lake.catalog().getVersions().history().getOperatorReport(bucketId))
-        ? List.of(new Command.ReportOperators(bucketId, report))
-        : List.of();
+    List<Command> reports = new ArrayList<>(backfillReports.listOperatorReports(report));
+    if (report.updates(lake.catalog().getVersions().history().getOperatorReport(bucketId))) {
+      reports.add(new Command.ReportOperators(bucketId, report));
+    }
+    return reports;
   }
 
   /** Returns null until it has finished a snapshot. Thread-safe. */
@@ -128,7 +133,7 @@ final class OperatorMerger implements Merger {
     if (!isWithinSnapshot) {
       isWithinSnapshot = true;
       backfills.beginSnapshot(input.snapshotId());
-      operators.beginSnapshot();
+      operators.beginSnapshot(backfills);
       writer.beginSnapshot(
           (stageNumber + 1) * lake.config().bucketCount(),
           true,

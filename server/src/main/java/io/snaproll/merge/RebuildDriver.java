@@ -13,6 +13,7 @@ import io.snaproll.lake.FeatureLevel;
 import io.snaproll.lake.FullRebuild;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
+import io.snaproll.lake.OperatorReport;
 import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.runtime.Environment;
@@ -190,6 +191,14 @@ public final class RebuildDriver {
         return new Command.FinishRebuild(
             rebuild.generationId(),
             "view %s was not rebuilt: %s".formatted(view.name(), Backfill.removeValues(failure)));
+      }
+    }
+    // Below feature level 5, a replacement can switch before its join's failure is reported.
+    for (View view : schema.namedViews()) {
+      if (view.id() >= rebuild.firstViewId() && versions.history().hasFailedJoin(view.id())) {
+        return new Command.FinishRebuild(
+            rebuild.generationId(),
+            "view %s has failed: %s".formatted(view.name(), OperatorReport.JOIN_FAILURE));
       }
     }
     long snapshotId = Math.max(versions.history().snapshotId(), rebuild.switchSnapshotId());

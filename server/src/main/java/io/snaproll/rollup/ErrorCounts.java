@@ -100,9 +100,9 @@ record ErrorCounts(
     if (joinBudgetCount != 0) {
       throw new RequestException(
           ErrorCode.VIEW_FAILED,
-          ("view=%s has failed by snapshot=%d: a join of many rows to many rows"
-                  + " exceeded its budget of pairs; replace the view, and join on a key"
-                  + " that fewer rows share")
+          ("view=%s has failed by snapshot=%d: a join of many rows to many rows exceeded its budget"
+               + " of pairs; replace the view with REFRESH MATERIALIZED VIEW, and send fewer rows"
+               + " of one key in a request")
               .formatted(view.name(), snapshotId));
     }
     if (restatingCount != 0) {

@@ -132,9 +132,11 @@ final class ArrangementPool {
   private final Map<Integer, Entry> entriesById = new HashMap<>();
   private final Map<Identity, List<Entry>> entriesByIdentity = new HashMap<>();
   private final Map<ViewPlan.Join, Integer> idsByJoin = new HashMap<>();
+  private final int planVersion;
   private int nextId;
 
-  ArrangementPool(int firstId) {
+  ArrangementPool(int firstId, int planVersion) {
+    this.planVersion = planVersion;
     nextId = firstId;
   }
 
@@ -212,7 +214,7 @@ final class ArrangementPool {
     Map<Integer, ViewPlan.Arrangement> arrangements = new TreeMap<>();
     List<ViewPlan.Flow> flows = resolveFlows(output.flows(), arrangements);
     return new ViewPlan(
-        ViewPlan.CURRENT_VERSION,
+        planVersion,
         List.copyOf(arrangements.values()),
         new ViewPlan.Output(
             output.dimensions(),
@@ -290,7 +292,10 @@ final class ArrangementPool {
             : entry.filters().size() <= 1
                 ? entry.filters()
                 : List.of(
-                    new Call(Operator.OR, List.copyOf(entry.filters()), "the views' conditions"));
+                    new Call(
+                        Operator.OR,
+                        List.copyOf(entry.filters()),
+                        PlanSignature.SHARED_FILTER_SQL));
     List<ViewPlan.Flow> flows = new ArrayList<>();
     for (Branch branch : draft.branches()) {
       List<Expression> values = new ArrayList<>(branch.values());

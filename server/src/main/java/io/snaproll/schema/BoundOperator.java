@@ -10,6 +10,7 @@ import java.util.List;
  * @param rows the shape of the rows that {@code condition} and {@code flows} read
  * @param condition has the rest of a join's ON as its filter; otherwise it accepts every row
  * @param shardKeyIndex for a rank, the key column of {@link RankLineage#findShardKeyIndex}; else -1
+ * @param planVersion see {@link ViewPlan#version}
  */
 public record BoundOperator(
     ViewPlan.Source source,
@@ -17,7 +18,13 @@ public record BoundOperator(
     Table rows,
     Projection condition,
     List<Projection> flows,
-    int shardKeyIndex) {
+    int shardKeyIndex,
+    int planVersion) {
+  /** Returns whether {@link ViewPlan.Budgets} has the rules of plan version 2. */
+  public boolean limitsOnlyDelay() {
+    return planVersion > ViewPlan.RELEASE_4_VERSION;
+  }
+
   public int stage() {
     return inputs.getFirst().stage();
   }

@@ -266,7 +266,8 @@ final class PlanBinder {
             source instanceof ViewPlan.Rank rank
                 ? RankLineage.findShardKeyIndex(
                     plan, rank, inputs.getFirst().arrangement().keyColumnCount())
-                : -1));
+                : -1,
+            plan.version()));
   }
 
   private Input getInput(int id) {

@@ -55,7 +55,7 @@ final class PlanSignature {
     if (stored == null || !source.needsPlan()) {
       return source.currentRows() != null || (stored == null && !source.needsPlan());
     }
-    ArrangementPool pool = new ArrangementPool(1);
+    ArrangementPool pool = new ArrangementPool(1, stored.version());
     ViewPlan expected;
     try {
       expected =

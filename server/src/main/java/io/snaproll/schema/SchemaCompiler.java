@@ -41,7 +41,10 @@ final class SchemaCompiler {
     if (base != null) {
       tables.addAll(base.declaredTables());
     }
-    ArrangementPool arrangements = new ArrangementPool(baseDataflow.nextArrangementId());
+    ArrangementPool arrangements =
+        new ArrangementPool(
+            baseDataflow.nextArrangementId(),
+            script.hasRelease5Rules() ? ViewPlan.CURRENT_VERSION : ViewPlan.RELEASE_4_VERSION);
     sources =
         new SourceCompiler(
             script.version(),

@@ -26,7 +26,11 @@ import java.util.List;
  * @param arrangements each before those that read it
  */
 public record ViewPlan(int version, List<Arrangement> arrangements, Output output) {
-  public static final int CURRENT_VERSION = 1;
+  /** That of the plans of DDL versions up to 3. */
+  public static final int RELEASE_4_VERSION = 1;
+
+  /** From feature level 5. It differs only in how it counts pairs; see {@link Budgets}. */
+  public static final int CURRENT_VERSION = 2;
 
   /**
    * A column of a flow's target. Every flow gives a value of this scale, or NULL.
@@ -146,7 +150,10 @@ public record ViewPlan(int version, List<Arrangement> arrangements, Output outpu
       implements Source {}
 
   /**
-   * Bounds the pairs of rows that a join tries in one bucket and snapshot.
+   * Bounds the pairs of rows that a join tries in one bucket and snapshot. In version 1, the joins
+   * of two arrangements share {@code maxPairCount}, and all their pairs count with their weights.
+   * From version 2 it applies to each join, and to the work that cannot be left to a later
+   * snapshot; and a restatement counts a long pair as several.
    *
    * @param restatedPairCount positive; of those for a changed key that has few rows on its side and
    *     many on the other. Later snapshots try the rest, and the views refuse reads until then.

@@ -38,6 +38,7 @@ final class DataflowRunner implements OperatorOutput, RestatementSchedule {
 
   int maxCallCountPerResume;
   boolean isScanning;
+  boolean hasBackfillStep;
   long stepPairCount;
   private final Schema schema;
   private final Stage.Sizes sizes;
@@ -76,7 +77,7 @@ final class DataflowRunner implements OperatorOutput, RestatementSchedule {
     for (int destinationId = 0; destinationId < stages.size(); destinationId++) {
       chunks.add(writer.finish(new byte[0]));
       Stage stage = stages.get(destinationId);
-      stage.beginSnapshot();
+      stage.beginSnapshot(this);
       for (byte[] chunk : List.copyOf(chunks)) {
         stage.addChanges(chunk, destinationId);
         finishBatch(stage);
@@ -128,6 +129,11 @@ final class DataflowRunner implements OperatorOutput, RestatementSchedule {
   @Override
   public boolean isScanning(View view) {
     return isScanning;
+  }
+
+  @Override
+  public boolean hasBackfillStep(View view) {
+    return hasBackfillStep;
   }
 
   @Override

@@ -136,7 +136,8 @@ class SchemaChangesTest {
 
     backfill = backfill.addStep(quarter, new LogEntry(9, 0, 65_000, List.of()));
     assertThat(backfill.estimateRemainingMillis()).isBetween(180_000L, 240_000L);
-    assertThat(backfill.confirm(0, 1, 10).estimateRemainingMillis()).isNull();
+    assertThat(backfill.confirm(0, new BucketLayout(1, List.of()), 0, 10).estimateRemainingMillis())
+        .isNull();
   }
 
   @Test

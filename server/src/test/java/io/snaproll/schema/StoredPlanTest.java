@@ -89,7 +89,7 @@ class StoredPlanTest {
 
   @Test
   void refusesAPlanOfALaterVersion() {
-    String later = REFUNDS_PLAN.replace("\"version\":1", "\"version\":2");
+    String later = REFUNDS_PLAN.replace("\"version\":1", "\"version\":3");
     SchemaDefinition stored =
         new SchemaDefinition(
             REFUNDS_VIEW,
@@ -98,7 +98,7 @@ class StoredPlanTest {
             null,
             Map.of(0, Json.MAPPER.readValue(later, ViewPlan.class)));
 
-    assertThatThrownBy(stored::compile).hasMessageContaining("version=2");
+    assertThatThrownBy(stored::compile).hasMessageContaining("version=3");
   }
 
   @Test

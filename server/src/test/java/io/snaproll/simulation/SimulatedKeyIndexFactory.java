@@ -69,6 +69,11 @@ final class SimulatedKeyIndexFactory implements KeyIndexFactory {
   }
 
   @Override
+  public long measureFreeDiskBytes() {
+    return disk.getFreeBytes();
+  }
+
+  @Override
   public void close() {
     delegate.close();
   }

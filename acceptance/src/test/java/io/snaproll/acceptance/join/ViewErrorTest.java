@@ -30,13 +30,14 @@ class ViewErrorTest {
   private static final int OVERFLOWING_SELLER_ID = 7;
   private static final int OTHER_SELLER_ID = 8;
 
-  /** Its square exceeds the budget of 2^25 pairs. */
-  private static final int REPEATED_ROW_COUNT = 6000;
+  /** Its square exceeds the budget of 2^23 pairs of distinct rows. */
+  private static final int REPEATED_ROW_COUNT = 3000;
 
   private static final String PAIRS_DDL =
       """
       CREATE MATERIALIZED VIEW pairs AS
-      SELECT a.label, COUNT(*) AS pair_count FROM visits a JOIN visits b USING (page) GROUP BY 1;
+      SELECT a.label, COUNT(*) AS pair_count FROM visits a JOIN visits b USING (page)
+      WHERE a.id + b.id >= 0 GROUP BY 1;
       """;
 
   private static final String SCHEMA =
@@ -54,7 +55,8 @@ class ViewErrorTest {
       SELECT MAX(visit_count) AS visit_count
       FROM (SELECT page, COUNT(*) AS visit_count FROM visits GROUP BY 1) p;
       CREATE MATERIALIZED VIEW click_pairs AS
-      SELECT a.label, COUNT(*) AS pair_count FROM clicks a JOIN clicks b USING (page) GROUP BY 1;
+      SELECT a.label, COUNT(*) AS pair_count FROM clicks a JOIN clicks b USING (page)
+      WHERE a.id + b.id >= 0 GROUP BY 1;
       CREATE MATERIALIZED VIEW scaled AS
       SELECT seller_id, day, SUM(amount * factor) AS total
       FROM sales JOIN factors USING (id) GROUP BY 1, 2;

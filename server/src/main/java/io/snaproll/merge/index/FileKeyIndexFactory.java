@@ -93,8 +93,19 @@ public final class FileKeyIndexFactory implements KeyIndexFactory {
     return child;
   }
 
+  @Override
+  public long measureFreeDiskBytes() {
+    return (Files.exists(rootDirectory) ? rootDirectory : getDataDirectory())
+        .toFile()
+        .getUsableSpace();
+  }
+
+  private Path getDataDirectory() {
+    return Objects.requireNonNull(rootDirectory.toAbsolutePath().getParent());
+  }
+
   private List<Long> listGenerationIds() throws IOException {
-    Path dataDirectory = Objects.requireNonNull(rootDirectory.toAbsolutePath().getParent());
+    Path dataDirectory = getDataDirectory();
     return !Files.isDirectory(dataDirectory)
         ? List.of()
         : MoreFiles.listFiles(dataDirectory).stream()

@@ -25,6 +25,9 @@ public interface KeyIndexFactory extends AutoCloseable {
   /** Returns a factory of separate indexes for replays of the past, which closes with this one. */
   KeyIndexFactory createScratchFactory();
 
+  /** Returns the free space on the disk of the indexes. It closes none. */
+  long measureFreeDiskBytes();
+
   /** Closes all open indexes. */
   @Override
   void close();

@@ -11,12 +11,16 @@ import io.snaproll.lake.Command;
 import io.snaproll.lake.Erasures;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
+import io.snaproll.lake.Membership;
 import io.snaproll.lake.OperatorReport;
 import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.lake.SchemaHistory;
+import io.snaproll.merge.BackfillReserve;
 import io.snaproll.rollup.replica.DiskReserve;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.Trigger;
+import io.snaproll.schema.Schema;
+import io.snaproll.schema.ViewPlan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * On the leader, proposes the steps of the active {@link Backfill}s, those of different schema
@@ -65,8 +70,8 @@ public final class BackfillDriver {
     final long startMillis;
     long lastStepSnapshotId;
 
-    Build(int maxStepCount, long startMillis) {
-      pacer = new BackfillPacer(maxStepCount);
+    Build(BackfillPacer pacer, long startMillis) {
+      this.pacer = pacer;
       this.startMillis = startMillis;
     }
   }
@@ -139,13 +144,30 @@ public final class BackfillDriver {
     }
     for (Backfill backfill : backfills) {
       buildsBySchemaVersion.computeIfAbsent(
-          backfill.schemaVersion(), _ -> new Build(backfill.stepCount(), getNowMillis()));
+          backfill.schemaVersion(), _ -> new Build(createPacer(backfill), getNowMillis()));
     }
     measureVisibleSteps();
     if (ownMembership.isLeader() && !proposing) {
       advance(backfills);
     }
     environment.schedule(TICK_MILLIS, executor, this::tick);
+  }
+
+  /** The scan of a join of many rows to many rows starts with about one row. */
+  private BackfillPacer createPacer(Backfill backfill) {
+    SchemaCatalog.Versions versions = lake.catalog().getVersions();
+    boolean multipliesRows =
+        versions.listActiveBackfills().stream()
+            .filter(other -> other.schemaVersion() == backfill.schemaVersion())
+            .flatMap(other -> versions.getLatest().findView(other.viewId()).stream())
+            .flatMap(view -> view.operators().stream())
+            .anyMatch(
+                operator ->
+                    operator.source() instanceof ViewPlan.Join join
+                        && join.budgets().maxPairCount() > 0);
+    return new BackfillPacer(
+        backfill.stepCount(),
+        multipliesRows ? log.getState().getLatest().totalRowCount() + 1 : backfill.stepCount());
   }
 
   private void measureVisibleSteps() {
@@ -162,25 +184,52 @@ public final class BackfillDriver {
   private void advance(List<Backfill> backfills) {
     List<Backfill> unfinished = new ArrayList<>(backfills);
     unfinished.removeIf(backfill -> backfill.hasAllSteps(Long.MAX_VALUE));
-    String shortage =
-        unfinished.isEmpty()
-            ? null
-            : DiskReserve.findShortage(log.getState().getMembership(), peers);
+    String shortage = unfinished.isEmpty() ? null : findDiskShortage();
     SchemaHistory history = lake.catalog().getVersions().history();
+    Optional<Backfill> dispensable =
+        shortage == null
+            ? Optional.empty()
+            : unfinished.reversed().stream()
+                .filter(backfill -> !rebuildsCurrentRows(backfill))
+                .findFirst();
     Optional<Backfill> failed =
         backfills.stream().filter(backfill -> history.hasFailedJoin(backfill.viewId())).findFirst();
     if (failed.isPresent()) {
       propose(
           new Command.ReportBackfill(failed.get().viewId(), 0, OperatorReport.JOIN_FAILURE),
           () -> {});
-    } else if (shortage != null) {
+    } else if (dispensable.isPresent()) {
       // A view that does not fit fails, so that events can be accepted again.
-      propose(new Command.ReportBackfill(unfinished.getLast().viewId(), 0, shortage), () -> {});
-    } else if (!tryProposeStep(unfinished)
+      propose(new Command.ReportBackfill(dispensable.get().viewId(), 0, shortage), () -> {});
+    } else if (!tryProposeStep(shortage == null ? unfinished : List.of())
         && unfinished.size() < backfills.size()
         && getNowMillis() - lastProposalMillis >= REPORT_INTERVAL_MILLIS) {
       propose(new Command.Barrier(), () -> {});
     }
+  }
+
+  /** Returns the cause and the remedy if no backfill may take a step, or else null. */
+  private @Nullable String findDiskShortage() {
+    Membership membership = log.getState().getMembership();
+    String shortage = DiskReserve.findShortage(membership, peers);
+    return shortage != null ? shortage : BackfillReserve.findShortage(membership, peers);
+  }
+
+  /**
+   * Returns whether the view succeeds current rows that are discarded already, as after an erasure.
+   * Its failure would drop the table's options and its grant, so it waits for free space instead.
+   */
+  private boolean rebuildsCurrentRows(Backfill backfill) {
+    List<Schema> schemas = lake.catalog().getVersions().schemas();
+    Schema schema = schemas.get(backfill.schemaVersion());
+    Schema previous = schemas.get(backfill.schemaVersion() - 1);
+    return !schema.isReplacement(backfill.viewId())
+        && schemas.getLast().findView(backfill.viewId()).stream()
+            .flatMap(view -> view.tables().stream())
+            .anyMatch(
+                table ->
+                    schema.listRowViewIds(table.id()).contains(backfill.viewId())
+                        && !previous.listRowViewIds(table.id()).isEmpty());
   }
 
   private boolean tryProposeStep(List<Backfill> unfinished) {
@@ -240,7 +289,7 @@ public final class BackfillDriver {
 
   /** The pacer's positions stand for pairs. */
   private static Build createRestatementBuild() {
-    return new Build((int) (Backfill.PHASE_LENGTH / MIN_RESTATED_PAIR_COUNT), 0);
+    return new Build(new BackfillPacer((int) (Backfill.PHASE_LENGTH / MIN_RESTATED_PAIR_COUNT)), 0);
   }
 
   /** The log shows whether the step was taken, whatever the proposal's outcome. */

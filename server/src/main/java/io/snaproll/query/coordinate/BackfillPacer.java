@@ -8,6 +8,10 @@ import io.snaproll.lake.Backfill;
  * before it, which no length changes. The cost of a position is unknown: it depends on the tables,
  * the views, the machines and their other load. So each phase starts with its shortest step, and
  * the length at most doubles after each measurement. One thread owns it.
+ *
+ * <p>In a join of many rows to many rows, even that step may have too many pairs. Such a scan
+ * starts with a shorter one, and stays below the shortest while it would take over {@link
+ * #MAX_SHORTENED_LATENCY_MILLIS}.
  */
 final class BackfillPacer {
   /** The other views wait this long behind the steps. */
@@ -16,12 +20,16 @@ final class BackfillPacer {
   /** Beyond it, ingestion would hold the events. */
   static final long MAX_LATENCY_MILLIS = 700;
 
+  /** Far above the latency of a loaded cluster, which must not shorten the steps to single rows. */
+  static final long MAX_SHORTENED_LATENCY_MILLIS = 1_500;
+
   /** The last step has one rank, so that it is visible as soon as any commit. */
   static final long LAST_STEP_POSITION = Backfill.END_POSITION - 1;
 
   private static final int MAX_GROWTH = 2;
 
   private final long minLength;
+  private final long firstLength;
   private long length;
   private long phaseIndex;
 
@@ -29,13 +37,19 @@ final class BackfillPacer {
   private long baseLatencyMillis;
 
   BackfillPacer(int maxStepCount) {
+    this(maxStepCount, maxStepCount);
+  }
+
+  /** The scan may shorten its steps until it would have {@code maxScanStepCount}. */
+  BackfillPacer(int maxStepCount, long maxScanStepCount) {
     minLength = Math.ceilDiv(Backfill.PHASE_LENGTH, maxStepCount);
-    length = minLength;
+    firstLength = Math.min(minLength, Math.ceilDiv(Backfill.PHASE_LENGTH, maxScanStepCount));
+    length = firstLength;
   }
 
   /** A backfill whose shortest step is a whole phase takes both in one. */
   long chooseEndPosition(long startPosition) {
-    if (minLength == Backfill.PHASE_LENGTH || startPosition == LAST_STEP_POSITION) {
+    if (firstLength == Backfill.PHASE_LENGTH || startPosition == LAST_STEP_POSITION) {
       return Backfill.END_POSITION;
     }
     if (startPosition / Backfill.PHASE_LENGTH != phaseIndex) {
@@ -53,7 +67,10 @@ final class BackfillPacer {
           stepLength <= minLength ? latencyMillis : Math.min(baseLatencyMillis, latencyMillis);
       long targetMillis = Math.min(baseLatencyMillis + TARGET_LATENCY_MILLIS, MAX_LATENCY_MILLIS);
       long fittingLength = stepLength * targetMillis / Math.max(1, latencyMillis);
-      length = Math.clamp(fittingLength, minLength, MAX_GROWTH * length);
+      long shortenedLength = stepLength * MAX_SHORTENED_LATENCY_MILLIS / Math.max(1, latencyMillis);
+      long lowerLimit =
+          phaseIndex == 0 ? Math.clamp(shortenedLength, firstLength, minLength) : minLength;
+      length = Math.min(Math.max(fittingLength, lowerLimit), MAX_GROWTH * length);
     }
   }
 }

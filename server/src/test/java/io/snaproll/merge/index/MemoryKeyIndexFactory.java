@@ -105,6 +105,11 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
   }
 
   @Override
+  public long measureFreeDiskBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
   public KeyIndexFactory createScratchFactory() {
     return new MemoryKeyIndexFactory(new Disk(), lake);
   }

@@ -61,13 +61,39 @@ final class BackfillPacerTest {
     assertThat(new BackfillPacer(1).chooseEndPosition(0)).isEqualTo(Backfill.END_POSITION);
   }
 
+  @Test
+  void scanOfManyPairsStartsWithOneRowAndStaysBelowTheShortestStep() {
+    int rowCount = 100_000;
+    List<Long> latencies =
+        runBackfill(
+            new BackfillPacer(Backfill.computeStepCount(rowCount), rowCount),
+            IDLE_MILLIS,
+            position -> position < Backfill.PHASE_LENGTH ? HOUR_MILLIS : 0);
+
+    assertThat(latencies).allMatch(millis -> millis <= BackfillPacer.MAX_SHORTENED_LATENCY_MILLIS);
+    assertThat((long) latencies.size()).isLessThan(HOUR_MILLIS / 1_400);
+  }
+
+  @Test
+  void scanOfFewPairsReachesTheShortestStepOnASlowCluster() {
+    int rowCount = 1_000_000;
+    int stepCount = Backfill.computeStepCount(rowCount);
+
+    assertThat(runBackfill(new BackfillPacer(stepCount, rowCount), 800, _ -> 0))
+        .hasSizeLessThan(2 * stepCount + 20);
+  }
+
   /** Returns each step's latency, given the time of a whole phase at the speed of a position. */
   private static List<Long> runBackfill(LongUnaryOperator phaseMillis) {
     return runBackfill(IDLE_MILLIS, phaseMillis);
   }
 
   private static List<Long> runBackfill(long baseMillis, LongUnaryOperator phaseMillis) {
-    BackfillPacer pacer = new BackfillPacer(MAX_STEP_COUNT);
+    return runBackfill(new BackfillPacer(MAX_STEP_COUNT), baseMillis, phaseMillis);
+  }
+
+  private static List<Long> runBackfill(
+      BackfillPacer pacer, long baseMillis, LongUnaryOperator phaseMillis) {
     List<Long> latencies = new ArrayList<>();
     for (long position = 0, end; position < Backfill.END_POSITION; position = end) {
       end = pacer.chooseEndPosition(position);
