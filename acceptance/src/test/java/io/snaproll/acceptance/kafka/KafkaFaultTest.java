@@ -75,6 +75,24 @@ class KafkaFaultTest {
     }
   }
 
+  /** The broker reports its log's end as the divergence, since it has used its epoch again. */
+  @Test
+  void skipReadsTheNewRecordsOfARestoredBrokerThatEndsBelowTheCursor() throws IOException {
+    produceRows(0, 2, "");
+    Path backupDirectory = backUpBroker();
+    produceRows(2, 10, "");
+    try (Cluster cluster = startCluster()) {
+      waitForMetric(cluster, "snaproll_events_total", 10);
+      cluster.killAllNodes();
+      restoreBroker(backupDirectory);
+      produceRows(20, 23, "");
+      cluster.startAllNodes();
+      waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 1);
+      postSkip(cluster, "'topic':'rows','offset':10").requireStatus(204);
+      waitForKinds(cluster, "[[1,13]]");
+    }
+  }
+
   /** Key 3 reappears, and with old timestamps the topic looks as if it was only compacted. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -97,7 +97,7 @@ final class DebeziumDecoder {
       return DebeziumRows.convertBeforeImage(table, message, state.versionBase == null);
     }
     ObjectNode row = DebeziumRows.convertAfterImage(table, message);
-    DoubtfulValues.checkRow(table, message, record.headers(), state.acceptedValues);
+    DoubtfulValues.checkRow(table, message, record.headers(), state);
     return row;
   }
 

@@ -42,6 +42,10 @@ final class DebeziumState {
   /** The kinds of doubtful values that an operator has accepted. */
   Set<String> acceptedValues = new TreeSet<>();
 
+  /** The columns that ALTER TABLE has added and that a record has had. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  Set<Integer> seenColumnIndexes = new TreeSet<>();
+
   void forgetPartitioning() {
     partitionCount = 0;
     keySchemaHash = null;

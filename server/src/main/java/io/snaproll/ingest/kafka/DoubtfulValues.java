@@ -22,7 +22,8 @@ final class DoubtfulValues {
 
   private DoubtfulValues() {}
 
-  static void checkRow(Table table, Message message, Headers headers, Set<String> acceptedKinds) {
+  static void checkRow(Table table, Message message, Headers headers, DebeziumState state) {
+    Set<String> acceptedKinds = state.acceptedValues;
     Header header = headers.lastHeader(REPLACE_NULL_HEADER);
     boolean hasExampleHeader =
         header != null
@@ -37,10 +38,12 @@ final class DoubtfulValues {
       String name = column.name();
       JsonNode value = message.payload().path("after").path(name);
       JsonNode field = message.getField(name);
+      boolean isAdded = columnIndex >= table.initialColumnCount();
       if (value.isMissingNode()) {
         // The event parser refuses an absent NOT NULL column, and older records lack an added one.
         boolean hasDefault = table.getDetails(columnIndex).defaultValue() != null;
-        if ((column.nullable() || hasDefault) && columnIndex < table.initialColumnCount()) {
+        if ((column.nullable() || hasDefault)
+            && (!isAdded || state.seenColumnIndexes.contains(columnIndex))) {
           stopUnlessAccepted(
               acceptedKinds,
               "absent/" + name,
@@ -52,6 +55,9 @@ final class DoubtfulValues {
                   + " while it is absent");
         }
         continue;
+      }
+      if (isAdded) {
+        state.seenColumnIndexes.add(columnIndex);
       }
       if (value.isNull()) {
         continue;

@@ -230,6 +230,8 @@ final class PartitionReader {
         tombstoneRetention.restart(position.debezium);
         position.acceptedTopicIds.add(position.topicId);
         position.debezium.forgetPartitioning();
+      } else if (nextOffset < position.offset) {
+        position.debezium.seenColumnIndexes.clear();
       }
     }
     position.topicId = topicId;

@@ -247,7 +247,8 @@ final class Partitions {
           if (position.divergentOffset == null) {
             seek(partition, reader.findFetchStart());
           } else {
-            handleTruncation(partition, reader, position.divergentOffset);
+            handleTruncation(
+                partition, reader, Math.min(position.divergentOffset, fetchFirstOffset(partition)));
           }
           consumer.resume(Set.of(partition));
         });
@@ -357,11 +358,8 @@ final class Partitions {
     advance(
         partition,
         reader -> {
-          if (failure instanceof LogTruncationException truncation) {
-            OffsetAndMetadata divergent = truncation.divergentOffsets().get(partition);
-            handleTruncation(
-                partition, reader, divergent == null ? firstOffset : divergent.offset());
-          } else if (offset >= firstOffset) {
+          // A restored broker uses its epochs again, so the divergence that it reports may be late.
+          if (failure instanceof LogTruncationException || offset >= firstOffset) {
             handleTruncation(partition, reader, firstOffset);
           } else if (reader.getPosition().offset < firstOffset) {
             reader.passGap(offset, null);

@@ -97,8 +97,11 @@ final class VersionRules {
     boolean hasOffsetVersions = position.findVersionBase() != null;
     for (Map.Entry<String, KafkaPosition> entry : otherCursors.get().entrySet()) {
       KafkaPosition other = entry.getValue();
-      if (other.topicId.equals(topic.id())
-          || position.acceptedTopicIds.contains(other.topicId)
+      if (other.topicId.equals(topic.id())) {
+        checkReplacedTopics(position, other);
+        continue;
+      }
+      if (position.acceptedTopicIds.contains(other.topicId)
           || !(hasOffsetVersions ? other.hasRows : other.hasAssignedVersions())) {
         continue;
       }
@@ -106,20 +109,44 @@ final class VersionRules {
         position.acceptedTopicIds.add(other.topicId);
         continue;
       }
-      throw new PartitionStoppedException(
-          "table %s also has rows from topic %s (id %s), whose versions do not compare with this topic's. A skip continues %s"
-              .formatted(
-                  source.table(),
-                  KafkaPosition.parseTopicName(entry.getKey()),
-                  other.topicId,
-                  hasOffsetVersions
-                      ? "above them, which is right only if that topic has ended or shares no key"
-                      : "below them, which is right only if that topic shares no key"),
-          accepted -> {
-            accepted.acceptedTopicIds.add(other.topicId);
-            raiseBase(accepted);
-          });
+      throw createOtherTopicStop(
+          KafkaPosition.parseTopicName(entry.getKey()), other.topicId, hasOffsetVersions);
     }
+  }
+
+  /**
+   * A partition that has left this topic and returned to it, as after a broker's restore, may have
+   * the only record of the topics in between.
+   */
+  private void checkReplacedTopics(KafkaPosition position, KafkaPosition other) {
+    if (position.findVersionBase() == null || !other.acceptedTopicIds.contains(topic.id())) {
+      return;
+    }
+    for (String topicId : other.acceptedTopicIds) {
+      if (!topicId.equals(topic.id()) && !position.acceptedTopicIds.contains(topicId)) {
+        if (position.hasRows) {
+          throw createOtherTopicStop(topicName, topicId, true);
+        }
+        position.acceptedTopicIds.add(topicId);
+      }
+    }
+  }
+
+  private PartitionStoppedException createOtherTopicStop(
+      String otherName, String otherId, boolean hasOffsetVersions) {
+    return new PartitionStoppedException(
+        "table %s also has rows from topic %s (id %s), whose versions do not compare with this topic's. A skip continues %s"
+            .formatted(
+                source.table(),
+                otherName,
+                otherId,
+                hasOffsetVersions
+                    ? "above them, which is right only if that topic has ended or shares no key"
+                    : "below them, which is right only if that topic shares no key"),
+        accepted -> {
+          accepted.acceptedTopicIds.add(otherId);
+          raiseBase(accepted);
+        });
   }
 
   private void checkPartitionCount(KafkaPosition position, DebeziumState state) {

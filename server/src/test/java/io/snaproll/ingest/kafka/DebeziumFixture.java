@@ -41,6 +41,7 @@ abstract class DebeziumFixture {
   final Map<Long, Row> rowsById = new TreeMap<>();
   final Map<String, String> cursorsByName = new HashMap<>();
   Format format = Format.DEBEZIUM_WITH_OFFSET_VERSIONS;
+  Schema schema = SCHEMA;
   String topicName = "topic";
   Topic topic = new Topic("id", 1);
   String keyFormat = "{'id':%d}";
@@ -83,7 +84,7 @@ abstract class DebeziumFixture {
                   reader.getPosition().offset + gapOffsetCount,
                   encodeJson(keyFormat.formatted(id)),
                   value == null ? null : encodeJson(value));
-          reader.readRecords(List.of(record), SCHEMA, this::mergeRows);
+          reader.readRecords(List.of(record), schema, this::mergeRows);
         });
     gapOffsetCount = 0;
   }
@@ -113,7 +114,7 @@ abstract class DebeziumFixture {
                         : CompletableFuture.completedFuture(
                             position.offset + gapOffsetCount + unreadOffsetCount),
                 () -> nowMillis),
-            () -> SCHEMA,
+            () -> schema,
             null,
             null,
             position);

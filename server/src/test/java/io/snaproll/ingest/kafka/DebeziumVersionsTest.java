@@ -1,6 +1,7 @@
 package io.snaproll.ingest.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.snaproll.common.Json;
 import io.snaproll.ingest.kafka.KafkaSettings.Format;
@@ -262,6 +263,43 @@ final class DebeziumVersionsTest extends DebeziumFixture {
         "1e99999999999", () -> readRecord(1, "{'op':'c','after':{'id':1,'cents':1e99999999999}}"));
     readChange("c", 2, 20);
     assertRows("2=20");
+  }
+
+  @Test
+  void addedColumnMayBeAbsentOnlyUntilARecordHasHadIt() {
+    schema = RowFixture.alterTable(SCHEMA, "ADD refund BIGINT");
+    readChange("c", 1, 10);
+    readRecord(1, "{'op':'u','after':{'id':1,'cents':20,'due':null,'refund':5}}");
+
+    assertStopAndSkip("column refund is absent", () -> readChange("u", 1, 30));
+    assertRows("1=30");
+  }
+
+  @Test
+  void partitionOfARestoredTopicStaysStoppedAfterTheSkipOfAnother() {
+    Topic original = new Topic("original", 2);
+    topic = original;
+    int id =
+        IntStream.range(0, 100).filter(key -> findPartition(key) == 1).findFirst().orElseThrow();
+    readChange("c", id, 100);
+    openReader(0);
+    topic = new Topic("recreated", 1);
+    skipStops(0);
+    readChange("u", id, 200);
+
+    topic = original;
+    skipStops(0);
+    assertStop("also has rows from topic", () -> openReader(1));
+    skipStops(1);
+    readChange("u", id, 300);
+    assertRows(id + "=300");
+  }
+
+  private void skipStops(int stoppedPartition) {
+    while (catchThrowable(() -> openReader(stoppedPartition))
+        instanceof PartitionStoppedException) {
+      requestSkip();
+    }
   }
 
   @Test
