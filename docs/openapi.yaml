@@ -87,6 +87,7 @@ paths:
                         nullable: { type: boolean }
                         primary_key: { type: boolean }
                         default_value: { type: [string, "null"], description: "The value of an event that omits the column, if it has a DEFAULT." }
+                        former_names: { type: array, items: { type: string }, description: "The names that RENAME COLUMN has replaced. Omitted if there is none." }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/tables/{table}/rows:

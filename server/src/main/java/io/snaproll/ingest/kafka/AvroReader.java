@@ -41,6 +41,7 @@ final class AvroReader {
   private static final int MAX_DEPTH = 100;
   private static final int MAX_VALUE_COUNT = 1 << 20;
   private static final int MAX_DECIMAL_BYTES = 128;
+  private static final int MAX_DECIMAL_SCALE = 300;
   private static final String DEBEZIUM_TIME_PREFIX = "io.debezium.time.";
 
   /** Every decimal with so many digits survives a conversion to the binary type and back. */
@@ -212,14 +213,21 @@ final class AvroReader {
         "is the floating-point %s, which is not exact in %d digits".formatted(text, maxDigitCount));
   }
 
+  /** The number is written without an exponent, so its scale bounds the size of the row. */
+  private static JsonNode convertDecimal(BigInteger unscaled, int scale) {
+    return Math.abs((long) scale) <= MAX_DECIMAL_SCALE
+        ? NODES.numberNode(new BigDecimal(unscaled, scale))
+        : NODES.pojoNode("has the scale " + scale);
+  }
+
   private JsonNode convertBytes(byte[] bytes, @Nullable LogicalType type) throws IOException {
     if (type instanceof LogicalTypes.Decimal decimal && bytes.length <= MAX_DECIMAL_BYTES) {
-      return NODES.numberNode(new BigDecimal(new BigInteger(bytes), decimal.getScale()));
+      return convertDecimal(new BigInteger(bytes), decimal.getScale());
     }
     if (type instanceof LogicalTypes.BigDecimal && bytes.length <= MAX_DECIMAL_BYTES) {
       AvroReader parts = new AvroReader(bytes, 0, selector);
       BigInteger unscaled = new BigInteger(parts.readBytes(parts.decoder.readLong()));
-      return NODES.numberNode(new BigDecimal(unscaled, parts.decoder.readInt()));
+      return convertDecimal(unscaled, parts.decoder.readInt());
     }
     if (type != null && type.getName().equals("uuid")) {
       ByteBuffer buffer = ByteBuffer.wrap(bytes);

@@ -110,6 +110,7 @@ class RowDecoderTest {
           'double'                        | 0.30000000000000004 | not exact in 15 digits
           'double'                        | 1e16                | not exact in 15 digits
           'float'                         | 16777216            | not exact in 6 digits
+          {'type':'bytes','logicalType':'decimal','precision':999,'scale':999} | 'a' | has the scale 999
           'bytes'                         | 'a'                 | is binary
           {'type':'array','items':'long'} | [1,2]               | is an array
           {'type':'map','values':'long'}  | {'k':1}             | is nested
@@ -133,6 +134,7 @@ class RowDecoderTest {
       textBlock =
           """
           {'id':1,'a':{'b':12345678901234567.10}} | {'c':12345678901234567.10,'id':1}
+          {'id':1e9999,'a':{'b':-0}}              | {'c':-0,'id':1e9999}
           {'a':null}                              | {'c':null}
           {'id':1}                                | {'id':1}
           {'a':{'b':1,'other':2}}                 | {'c':1,'a.other':null}
