@@ -43,6 +43,7 @@ public final class Result {
   private final List<String> warnings;
   private final @Nullable Answer answer;
   private final @Nullable RequestContext context;
+  private boolean hasFailed;
 
   /** Creates the result of a statement other than SELECT. */
   Result(String command, RowSet rows) {
@@ -123,6 +124,19 @@ public final class Result {
 
   Result withAnswer(Answer otherAnswer) {
     return new Result(rows, otherAnswer, requireNonNull(context));
+  }
+
+  /** Ends a result whose further rows could not be read, and so would have a gap. */
+  void markFailed() {
+    hasFailed = true;
+    release();
+  }
+
+  void checkNotFailed() {
+    if (hasFailed) {
+      throw SqlState.UNAVAILABLE.createError(
+          "an earlier fetch from this cursor or portal has failed; run its query again");
+    }
   }
 
   public void release() {

@@ -309,6 +309,7 @@ public final class Session {
    * keeps their snapshot. A failure ends the result.
    */
   public CompletableFuture<Result> readRows(Result result, long minRowCount) {
+    result.checkNotFailed();
     if (result.hasRows(minRowCount)) {
       return completedFuture(result);
     }
@@ -320,7 +321,7 @@ public final class Session {
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
-                result.release();
+                result.markFailed();
               }
             })
         .thenApply(_ -> result);
