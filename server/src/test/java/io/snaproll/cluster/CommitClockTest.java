@@ -14,6 +14,7 @@ import io.snaproll.lake.Proposal;
 import io.snaproll.lake.SnapshotTimeline;
 import io.snaproll.runtime.Environment;
 import io.snaproll.store.DirectoryStore;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -114,6 +115,20 @@ class CommitClockTest {
     assertTrueTimes();
   }
 
+  /** The nodes read the same times as after a step of a peer that hosts the store. */
+  @Test
+  @ExpectedFailure("the commit time")
+  void storeOverrulesAClockThatResumesAtTheLastEntry() throws IOException {
+    storeErrorMillis = OptionalLong.of(0);
+    peerErrorsMillis = List.of(0L);
+    restartNode(DAY, -DAY);
+    commitEntries(1, SECOND);
+
+    assertThat(state.getLatest().commitTimeMillis())
+        .as("the commit time")
+        .isEqualTo(trueTimeMillis);
+  }
+
   @Test
   void stepOfAPeerThatHostsTheStoreHasNoEffect() throws IOException {
     storeErrorMillis = OptionalLong.of(0);
@@ -136,6 +151,19 @@ class CommitClockTest {
     commitEntries(3, HOUR);
 
     assertTrueTimes();
+  }
+
+  /** The nodes read the same times as after a downtime of 4 hours with one clock ahead. */
+  @Test
+  @ExpectedFailure("the commit time")
+  void twoNodesWithoutAStoreClockIgnoreOneThatIsBehindAfterADowntime() throws IOException {
+    peerErrorsMillis = List.of(-20 * HOUR);
+    restartNode(DAY, 0);
+    commitEntries(1, SECOND);
+
+    assertThat(state.getLatest().commitTimeMillis())
+        .as("the commit time")
+        .isEqualTo(trueTimeMillis);
   }
 
   @ParameterizedTest
@@ -245,6 +273,19 @@ class CommitClockTest {
     commitEntries(1, DAY);
 
     assertThat(state.findTag("daily-1970-01-04")).isNotNull();
+  }
+
+  /**
+   * Without a store's clock, its inputs equal those of a node with the right clock after two days
+   * of downtime.
+   */
+  @Test
+  @ExpectedFailure("the tags of days that have ended")
+  void singleNodeThatStartsAheadTagsNoFutureDay() throws IOException {
+    restartNode(10 * SECOND, 2 * DAY);
+    commitEntries(5, SECOND);
+
+    assertThat(listTags()).as("the tags of days that have ended").isEqualTo(INITIAL_TAGS);
   }
 
   private void restartNode(long downtimeMillis, long startErrorMillis) throws IOException {

@@ -14,6 +14,7 @@ import io.snaproll.lake.Outcome;
 import io.snaproll.runtime.SystemEnvironment;
 import io.snaproll.store.DirectoryStore;
 import io.snaproll.store.ObjectStore;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,6 +27,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaLakeTest {
   private static final String FIRST_ENTRY_KEY = CommitLog.getDefiningKey(1);
+
+  /** Until the second replication, the replica equals a copy that a node must accept. */
+  @Test
+  @ExpectedFailure("the acknowledged tag")
+  void commitToAReplicaSurvivesTheNextReplication(@TempDir Path directory) throws Exception {
+    ObjectStore original = DirectoryStore.create(directory.resolve("original"));
+    ObjectStore replica = DirectoryStore.create(directory.resolve("replica"));
+    Lake.create(original, LakeConfigs.create(1));
+    copyObjects(original, replica);
+    createTag(replica, "replica");
+    // The original gets more entries than the replica.
+    createTag(original, "first");
+    createTag(original, "second");
+
+    copyObjects(original, replica);
+
+    assertThat(new CommitLog(Lake.open(replica)).loadLatestState().findTag("replica"))
+        .as("the acknowledged tag")
+        .isNotNull();
+  }
 
   @Test
   void logThatMixesTwoCopiesIsRefused(@TempDir Path directory) throws Exception {

@@ -10,9 +10,11 @@ import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.SystemEnvironment;
 import io.snaproll.store.DirectoryStore;
 import io.snaproll.store.ObjectStore;
+import io.snaproll.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +57,14 @@ class StoreClockTest {
     assertThat(Math.round((double) (timeMillis - lastTimeMillis) / DAY_MILLIS))
         .as(description)
         .isEqualTo(expectedDays);
+  }
+
+  /** The node reads the same times as in the case "the store is ahead". */
+  @Test
+  @ExpectedFailure("the node is behind")
+  void commitTimeIsRightWhenTheNodeIsBehindAfterADowntime(@TempDir Path directory)
+      throws Exception {
+    commitTimeIsRight("the node is behind", 0, 0, 2, 2, directory);
   }
 
   /** Returns the commit time of the node's last entry. */

@@ -18,6 +18,7 @@ import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Metrics;
+import org.apache.iceberg.MetricsModes;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.mapping.NameMappingParser;
@@ -103,7 +104,11 @@ final class MetadataWriter {
         partitions.listSpecs(),
         Map.of(
             TableProperties.DEFAULT_NAME_MAPPING,
-            NameMappingParser.toJson(IcebergSchema.mapNames(table))));
+            NameMappingParser.toJson(IcebergSchema.mapNames(table)),
+            // The bounds are a pack's. Under this mode they prune files, but answer no MIN or MAX.
+            TableProperties.METRICS_MODE_COLUMN_CONF_PREFIX
+                + schema.findColumnName(FieldIds.SNAPSHOT_ID),
+            MetricsModes.Counts.get().toString()));
   }
 
   private DataFile describeFile(Pack pack, EventFile file) {

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.MetricsConfig;
+import org.apache.iceberg.MetricsModes;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.io.CloseableIterable;
@@ -75,6 +77,17 @@ class MetadataWriterTest {
                     .toSnapshot(600)
                     .planFiles()))
         .containsExactly(301L);
+  }
+
+  /** Spark answers MIN and MAX from the bounds of a column whose mode is any other but none. */
+  @Test
+  void declaresNoExactBoundsOfTheSnapshotId() throws IOException {
+    Lake lake = new LakeBuilder(directory, DDL).lake;
+
+    writeVersion(lake, 1, 1);
+
+    assertThat(MetricsConfig.forTable(loadFirstVersion(lake)).columnMode("_snapshot_id"))
+        .isEqualTo(MetricsModes.Counts.get());
   }
 
   @Test
