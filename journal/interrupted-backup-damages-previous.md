@@ -13,3 +13,5 @@ A node could not make this check, because a restored lake later rewrites such ch
 **Cost.** `restore` reads every checkpoint's manifest once more.
 
 **Test.** `RestoreTest.tagKeepsItsRowsIfALaterErasureHasRewrittenItsCheckpoint`.
+
+The tester's script kills the command once the checkpoints are replaced, which is now after the new record. A copy that kills it at the first new segment restores all 200 rows.

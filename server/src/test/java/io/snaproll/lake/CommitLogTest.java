@@ -8,6 +8,7 @@ import io.snaproll.common.ErrorCode;
 import io.snaproll.common.StoredFormat;
 import io.snaproll.store.DirectoryStore;
 import io.snaproll.store.ObjectStore;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,6 +33,16 @@ class CommitLogTest {
     assertThat(log.tryAppend(createEntry(1, 10))).isTrue();
     assertThat(log.tryAppend(createEntry(1, 20))).isFalse();
     assertThat(log.read(1, 10)).isEqualTo(new CommitLog.Entries(List.of(createEntry(1, 10)), true));
+  }
+
+  /** So does a block-level clone that is younger than the store's last sentinel. */
+  @Test
+  @ExpectedFailure("the append after a lost entry")
+  void appendFailsIfTheStoreLacksThePreviousEntry() throws IOException {
+    assertThat(log.tryAppend(createEntry(1, 10))).isTrue();
+    store.delete("log/" + SnapshotKeys.format(1));
+
+    assertThat(log.tryAppend(createEntry(2, 20))).as("the append after a lost entry").isFalse();
   }
 
   @Test

@@ -16,6 +16,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Launcher;
+import io.snaproll.acceptance.harness.Node;
+import io.snaproll.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -63,11 +65,7 @@ class EraseAfterChangesTest {
 
   @Test
   void valueLeavesTheDiskOfANodeThatReadsAnEarlierTag() {
-    changeSchema(
-        client,
-        "ALTER TABLE orders ADD COLUMN email VARCHAR; ALTER TABLE orders SET (time_column ="
-            + " \\u0027order_time\\u0027, sort_columns = \\u0027seller_id\\u0027)");
-    waitUntil("the rows are ready", () -> client.queryRollup("orders").status() == 200);
+    enableCurrentRows();
     commitBuyer("first", EMAIL);
     long tagId = client.sendWithRetries("PUT", "/v1/tags/close", "{}").getSnapshotId();
     Path checkpoint = cluster.getLakeDirectory().resolve("checkpoints/0/%016d".formatted(tagId));
@@ -112,6 +110,55 @@ class EraseAfterChangesTest {
         .requireStatus(201);
 
     assertRows(client.queryRollup("buyers?tag=past&seller_id=1"), "[[1,1]]");
+  }
+
+  @Test
+  @ExpectedFailure("the current rows at the tag")
+  void tagKeepsItsCurrentRowsWithoutTheErasedValue() {
+    enableCurrentRows();
+    commitBuyer("first", EMAIL);
+    client.sendWithRetries("PUT", "/v1/tags/close", "{}").requireStatus(201);
+
+    eraseEmail();
+
+    assertThat(client.queryRollup("orders?tag=close").body())
+        .as("the current rows at the tag")
+        .contains("[[\"first\",")
+        .doesNotContain(EMAIL);
+  }
+
+  @Test
+  @ExpectedFailure("the value that was written after the request")
+  void valueThatIsWrittenDuringAnErasureStays() {
+    changeSchema(client, "ALTER TABLE orders ADD COLUMN email VARCHAR");
+    commitBuyer("first", EMAIL);
+    // Without a merge node, the erasure stays in its first phase.
+    restartNode("ingest,serve");
+    String erasure = formatJson("{'table':'orders','columns':['email'],'keys':[['first']]}");
+    client.sendWithRetries("POST", "/v1/erasure", erasure).requireStatus(200);
+    commitBuyer("first", "new@example.com");
+    restartNode(Cluster.ALL_ROLES);
+    waitUntil(
+        "the erasure is complete", () -> client.getPath("/v1/erasure").body().contains("complete"));
+
+    assertThat(client.getPath("/v1/tables/orders/rows?order_id=first").requireStatus(200).body())
+        .as("the value that was written after the request")
+        .contains("new@example.com");
+  }
+
+  private void restartNode(String roles) {
+    Node node = cluster.getNode(0);
+    node.terminateProcess();
+    node.setRoles(roles);
+    node.startProcess();
+  }
+
+  private void enableCurrentRows() {
+    changeSchema(
+        client,
+        "ALTER TABLE orders ADD COLUMN email VARCHAR; ALTER TABLE orders SET (time_column ="
+            + " \\u0027order_time\\u0027, sort_columns = \\u0027seller_id\\u0027)");
+    waitUntil("the rows are ready", () -> client.queryRollup("orders").status() == 200);
   }
 
   private boolean isExpired(long snapshotId) {

@@ -14,6 +14,7 @@ import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Directories;
 import io.snaproll.acceptance.harness.Launcher;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +44,29 @@ class RestoreTest {
       assertProblem(client.getPath("/v1/snapshots?as_of=2027-01-10T23:00:00Z"), 410, "lost");
       assertThat(client.getPath("/v1/snapshots?as_of=2027-01-10T17:05:13.283Z").getSnapshotId())
           .isEqualTo(100);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the first snapshot id after the recovery")
+  void recoveryFromAPlainCopyReusesNoSnapshotId() {
+    try (Cluster cluster = Cluster.builder("restore-plain-copy").addNodes(1).startCluster()) {
+      Path copy = cluster.getDirectory().resolve("copy");
+      cluster.killAllNodes();
+      Directories.copyDirectory(cluster.getLakeDirectory(), copy);
+      cluster.startAllNodes();
+      long lostId = 0;
+      for (int version = 1; version <= 50; version++) {
+        lostId = commitOrders(cluster.getClient(0), formatOrder("o", version, 1, 1));
+      }
+      cluster.killAllNodes();
+      Directories.swapDirectories(cluster.getLakeDirectory(), copy);
+      Directories.deleteDirectory(cluster.getNode(0).getDataDirectory());
+      cluster.startAllNodes();
+
+      assertThat(commitOrders(cluster.getClient(0), formatOrder("o", 1, 1, 2)))
+          .as("the first snapshot id after the recovery")
+          .isGreaterThan(lostId);
     }
   }
 
