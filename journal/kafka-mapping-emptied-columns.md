@@ -14,6 +14,8 @@ Found by three independent testers. No partition stopped.
 
 A record that has only the reused name is read as a new one, as HTTP reads it: nothing is skipped, and nothing tells it from a new record that omits the other column.
 
+The first fix had two faults, which another tester found. A `_deleted` that was mapped to a column also deleted its key; it is now only a value again. A field with a column's name, whose alias was mapped to that column, was refused as two fields.
+
 **Tests.** `RecordMappingTest`, `IngestPathsTest`.
 
 **Cost.** An unmapped record of a table with former names is parsed once instead of twice.

@@ -146,7 +146,7 @@ public record RowDecoder(
   /**
    * Returns whether the field that is mapped to {@code column} also belongs to a column without a
    * mapping: that of its name, or one that had its name and would be empty. The parser of events
-   * refuses the latter.
+   * refuses the latter. A mapped {@code _deleted} is only a value.
    */
   private boolean hasOwnColumn(Table table, JsonNode record, List<String> path, String column) {
     String name = path.getFirst();
@@ -154,7 +154,7 @@ public record RowDecoder(
       return false;
     }
     List<String> formerOwners = listFormerOwners(table, name);
-    if (isColumn(table, name)) {
+    if (table.findColumnIndex(name) >= 0) {
       return !pathsByColumn.containsKey(name) && !formerOwners.contains(column);
     }
     return formerOwners.stream()
@@ -247,10 +247,11 @@ public record RowDecoder(
     List<String> selected = new ArrayList<>();
     boolean needsColumn = parentPath.isEmpty();
     for (String name : names) {
-      if (isOnPath(parentPath, name) || (needsColumn && isColumn(table, name))) {
+      boolean fillsColumn = needsColumn && isColumn(table, name);
+      if (isOnPath(parentPath, name) || (fillsColumn && !isMappedFrom(name, names))) {
         selected.add(name);
-        needsColumn &= !isColumn(table, name);
       }
+      needsColumn &= !fillsColumn;
     }
     for (String name : names) {
       if (needsColumn
@@ -260,6 +261,12 @@ public record RowDecoder(
       }
     }
     return selected.isEmpty() ? List.of(names.getFirst()) : selected;
+  }
+
+  /** Returns whether the path of {@code column} starts at the field with these {@code names}. */
+  private boolean isMappedFrom(String column, List<String> names) {
+    List<String> path = pathsByColumn.get(column);
+    return path != null && names.contains(path.getFirst());
   }
 
   private boolean isOnPath(List<String> parentPath, String name) {

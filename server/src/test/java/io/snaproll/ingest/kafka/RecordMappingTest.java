@@ -126,6 +126,23 @@ final class RecordMappingTest {
   }
 
   @Test
+  void readsARenamedFieldWhoseAliasIsMappedToItsColumn() throws IOException {
+    schema = createSchema(COLUMNS, "RENAME a TO gross");
+    paths = Map.of("gross", List.of("a"));
+    putRecord("{'name':'gross','aliases':['a'],'type':'long'}");
+
+    assertThat(readAvro(5)).isEqualTo("id=1 v=1 gross=5");
+  }
+
+  @Test
+  void mappedDeletedFieldDeletesNothing() {
+    schema = createSchema(COLUMNS + ", archived BOOLEAN");
+    paths = Map.of("archived", List.of("_deleted"));
+
+    assertThat(readJson("'_deleted':true")).isEqualTo("id=1 v=1 archived=true");
+  }
+
+  @Test
   void stopsAtTwoFieldsWithOneAlias() {
     putRecord(
         "{'name':'x','aliases':['a'],'type':'long'},{'name':'y','aliases':['a'],'type':'long'}");
