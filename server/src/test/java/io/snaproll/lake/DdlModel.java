@@ -75,6 +75,14 @@ final class DdlModel {
     return copy;
   }
 
+  /** Returns whether the parent of some view has failed, which PostgreSQL has no rule for. */
+  boolean hasOrphan() {
+    List<Integer> lineages = newestByName.values().stream().map(Definition::lineageNumber).toList();
+    return newestByName.values().stream()
+        .map(Definition::parentLineageNumber)
+        .anyMatch(parent -> parent != null && !lineages.contains(parent));
+  }
+
   String drawStatement() {
     String name = drawElement(NAMES);
     int choice = random.nextInt(100);
