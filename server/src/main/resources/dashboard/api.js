@@ -1,8 +1,11 @@
 /** The operations of the HTTP API, within the tab's session. */
 
+import { readCheckedRows } from "./answer-check.js";
 import { getMinSnapshotId, raiseMinSnapshotId, resetSession } from "./session.js";
-import { readLivePage } from "./subscription.js";
+import { closeSubscription, readLivePage } from "./subscription.js";
 import { fetchBody, fetchJson, RefusalError } from "./transport.js";
+
+/** @import { Query } from "./answer-check.js" */
 
 /** More than a lake commits between two polls, and less than the ids that a restore skips. */
 const MAX_UNCHECKED_SNAPSHOT_GAP = 1_000n;
@@ -25,6 +28,9 @@ const MAX_UNCHECKED_SNAPSHOT_GAP = 1_000n;
  * @property {bigint} unit_count
  * @property {bigint} sales_cents
  * @property {bigint} buyer_count
+ * @property {string} order_id
+ * @property {string | null} status
+ * @property {bigint} amount_cents
  */
 
 /**
@@ -33,6 +39,7 @@ const MAX_UNCHECKED_SNAPSHOT_GAP = 1_000n;
  * @property {string} committedAt
  * @property {number} stalenessMillis
  * @property {string | null} tag
+ * @property {boolean} isFixed whether a tag or an id chose it, so that it has no age
  * @property {import("./freshness.js").ClockReading | null} pushTime null if it was polled
  */
 
@@ -53,7 +60,8 @@ const MAX_UNCHECKED_SNAPSHOT_GAP = 1_000n;
  */
 
 /** @typedef {{ name: string, snapshot_id: bigint, committed_at: string }} Tag */
-/** @typedef {Record<string, string | null>} QueryParameters */
+/** @typedef {Record<string, string | string[] | null>} QueryParameters */
+/** @typedef {{ tag?: string, snapshotId?: bigint }} FixedSnapshot */
 
 /** An answer of another lake than the one that served the document. */
 export class LakeChangeError extends Error {
@@ -70,34 +78,35 @@ let confirmedLakeId = null;
 
 /**
  * @param {string} view
- * @param {QueryParameters} parameters those that are null are omitted
+ * @param {QueryParameters} parameters those that are null are omitted, and a list repeats its name
  */
-export function formatQuery(view, parameters) {
+function formatQuery(view, parameters) {
   const pairs = Object.entries(parameters).flatMap(([name, value]) =>
-    value === null ? [] : `${encodeURIComponent(name)}=${encodeURIComponent(value)}`,
+    [value ?? []].flat().map((item) => `${encodeURIComponent(name)}=${encodeURIComponent(item)}`),
   );
   return `${encodeURIComponent(view)}?${pairs.join("&")}`;
 }
 
 /**
- * Answers all `queries` at one snapshot: that of `tag`, or else one that is not older than any
- * that this tab has seen. With `subscribes`, a repeated call waits for the next push.
- * @param {string[]} queries
- * @param {string | null} tag
+ * Answers all `queries` at one snapshot: `fixed`, or else one that is not older than any that this
+ * tab has seen. With `subscribes`, a repeated call waits for the next push.
+ * @param {Query[]} queries
+ * @param {FixedSnapshot | null} fixed
  * @param {AbortSignal} signal
  * @param {boolean} subscribes false for a page that is read once, or polled with other data
  * @returns {Promise<{ snapshot: Snapshot, results: Row[][], columnNames: string[][] }>}
  */
-export async function fetchPage(queries, tag, signal, subscribes = tag === null) {
+export async function fetchPage(queries, fixed, signal, subscribes = fixed === null) {
+  const texts = queries.map(({ view, parameters }) => formatQuery(view, parameters));
   const { answer: page, pushTime } = await (
-    subscribes ? readLivePage(queries, signal) : readPageOnce(queries, tag, signal)
+    subscribes ? readLivePage(texts, signal) : readPageOnce(texts, fixed, signal)
   ).catch(async (error) => {
     if (error instanceof RefusalError && error.lacksSessionSnapshot) {
-      await resetSessionIfRewound(queries, signal);
+      await resetSessionIfRewound(texts, signal);
     }
     throw error;
   });
-  if (tag === null && page.snapshot_id < getMinSnapshotId()) {
+  if (fixed === null && page.snapshot_id < getMinSnapshotId()) {
     throw new Error("An answer at an older snapshot was discarded.");
   }
   // A restored lake's id in this lake's session would never be reached here.
@@ -115,21 +124,32 @@ export async function fetchPage(queries, tag, signal, subscribes = tag === null)
       id: page.snapshot_id,
       committedAt: page.committed_at,
       stalenessMillis: Number(page.staleness_ms),
-      tag,
+      tag: fixed?.tag ?? null,
+      isFixed: fixed !== null,
       pushTime,
     },
     columnNames: page.results.map(({ columns }) => columns),
-    results: page.results.map(({ columns, rows }) =>
-      rows.map(
-        (row) => /** @type {Row} */ (Object.fromEntries(columns.map((name, i) => [name, row[i]]))),
-      ),
-    ),
+    results: readResults(queries, page),
   };
 }
 
 /**
+ * @param {Query[]} queries
+ * @param {import("./subscription.js").Answer} answer
+ */
+function readResults(queries, { results }) {
+  try {
+    return queries.map((query, i) => /** @type {Row[]} */ (readCheckedRows(query, results[i])));
+  } catch (error) {
+    // The next attempt must not wait for a push.
+    closeSubscription();
+    throw error;
+  }
+}
+
+/**
  * Like `fetchPage` at the newest snapshot, with the rows under the names of their queries.
- * @param {Record<string, string>} queriesByName
+ * @param {Record<string, Query>} queriesByName
  * @param {AbortSignal} signal
  */
 export async function fetchNamedPage(queriesByName, signal) {
@@ -140,15 +160,16 @@ export async function fetchNamedPage(queriesByName, signal) {
 
 /**
  * @param {string[]} queries
- * @param {string | null} tag
+ * @param {FixedSnapshot | null} fixed
  * @param {AbortSignal} signal
  * @returns {Promise<import("./subscription.js").Update>}
  */
-async function readPageOnce(queries, tag, signal) {
+async function readPageOnce(queries, fixed, signal) {
   // HAProxy does not repeat a page that has the field "tag", even if it is null.
   const body = JSON.stringify({
     queries,
-    tag: tag ?? undefined,
+    tag: fixed?.tag,
+    snapshot: fixed?.snapshotId === undefined ? undefined : Number(fixed.snapshotId),
     min_snapshot: Number(getMinSnapshotId()),
   });
   return { answer: await fetchJson("v1/queries", signal, body), pushTime: null };

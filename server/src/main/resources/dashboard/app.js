@@ -4,8 +4,8 @@
  * tiles are hidden meanwhile, and a document never outlives its token.
  */
 
+import { SchemaMismatchError } from "./answer-check.js";
 import { detectLakeChange, LakeChangeError } from "./api.js";
-import { MissingViewError } from "./catalog.js";
 import { getElement, getElementOfType, setText } from "./dom.js";
 import { listenToDownloads } from "./download.js";
 import { listenToExploreControls } from "./explore-controls.js";
@@ -14,6 +14,7 @@ import { financeView } from "./finance-view.js";
 import { formatCount } from "./format.js";
 import { readClocks, renderFreshness } from "./freshness.js";
 import { healthView } from "./health-view.js";
+import { ordersView } from "./orders-view.js";
 import { listenToPickers, renderPickers } from "./pickers.js";
 import { revenueView } from "./revenue-view.js";
 import { formatRoute, readRoute } from "./route.js";
@@ -62,6 +63,7 @@ import { fetchJson, RefusalError } from "./transport.js";
 const VIEWS = {
   seller: revenueView,
   marketplace: revenueView,
+  orders: ordersView,
   explore: exploreView,
   finance: financeView,
   health: healthView,
@@ -231,10 +233,10 @@ function handleFailure(error) {
     requestToken();
     return;
   }
-  // The tiles belong to another route or name no snapshot, or their view was revoked or dropped.
+  // The tiles belong to another route or name no snapshot, or their view was revoked, dropped or replaced.
   if (
     !freshness?.snapshot ||
-    error instanceof MissingViewError ||
+    error instanceof SchemaMismatchError ||
     (error instanceof RefusalError && [403, 404].includes(error.status))
   ) {
     renderedViewName = null;
@@ -298,6 +300,10 @@ document.addEventListener("click", (event) => {
   }
 });
 addEventListener("popstate", openRoute, { signal: listeners.signal });
+// A hidden tab's timer may last have run a minute ago.
+document.addEventListener("visibilitychange", () => renderFreshness(freshness, failure), {
+  signal: listeners.signal,
+});
 addEventListener("pagehide", clearDocument);
 addEventListener("pageshow", (event) => {
   if (event.persisted) {

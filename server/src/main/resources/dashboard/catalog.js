@@ -1,32 +1,52 @@
 /** The views that the caller may read, and which of them refuse reads at present. */
 
+import { describeMissingColumn, SchemaMismatchError } from "./answer-check.js";
+import { isTemporal } from "./explore-plan.js";
 import { getClaims } from "./session.js";
 import { fetchJson, RefusalError } from "./transport.js";
 
+/** @import { Query, ValueKind } from "./answer-check.js" */
+
 export const REVENUE_VIEW = "seller_daily_revenue";
 export const REFUND_VIEW = "seller_daily_refunds";
+export const ORDER_VIEW = "orders";
 
 const MAX_AGE_MILLIS = 15_000;
 
 /**
- * The columns that the marketplace pages read. A view that lacks one counts as absent.
- * @type {Record<string, string[]>}
+ * The columns that the marketplace pages read. A view that lacks one is not used.
+ * @type {Record<string, { dimensions: string[], measures: string[] }>}
  */
-const MARKETPLACE_COLUMNS = {
-  [REVENUE_VIEW]: [
-    "seller_id",
-    "currency",
-    "order_count",
-    "gross_cents",
-    "refund_cents",
-    "net_cents",
-  ],
-  [REFUND_VIEW]: ["seller_id", "currency", "reason", "refund_count", "refund_cents"],
-  seller_product_sales: ["seller_id", "currency", "product_id", "unit_count", "sales_cents"],
-  seller_daily_buyers: ["seller_id", "buyer_count"],
-  region_daily_revenue: ["region", "currency", "order_count", "net_cents"],
-  category_daily_sales: ["category", "currency", "unit_count", "sales_cents"],
+export const MARKETPLACE_COLUMNS = {
+  [REVENUE_VIEW]: {
+    dimensions: ["seller_id", "day", "currency"],
+    measures: ["order_count", "gross_cents", "refund_cents", "net_cents"],
+  },
+  [REFUND_VIEW]: {
+    dimensions: ["seller_id", "day", "currency", "reason"],
+    measures: ["refund_count", "refund_cents"],
+  },
+  [ORDER_VIEW]: { dimensions: ["order_id", "seller_id", "currency", "amount_cents"], measures: [] },
+  seller_product_sales: {
+    dimensions: ["seller_id", "day", "currency", "product_id"],
+    measures: ["unit_count", "sales_cents"],
+  },
+  seller_daily_buyers: { dimensions: ["seller_id", "day"], measures: ["buyer_count"] },
+  region_daily_revenue: {
+    dimensions: ["region", "day", "currency"],
+    measures: ["order_count", "net_cents"],
+  },
+  category_daily_sales: {
+    dimensions: ["category", "day", "currency"],
+    measures: ["unit_count", "sales_cents"],
+  },
 };
+
+/**
+ * Measures are integers, and the other dimensions are only displayed.
+ * @type {Record<string, ValueKind>}
+ */
+const DIMENSION_KINDS = { day: "a date", currency: "text", amount_cents: "an integer" };
 
 /** @typedef {{ name: string, type: string }} Dimension */
 /** @typedef {{ name: string, type: string, rule: string, has_unit: boolean }} Measure */
@@ -40,9 +60,6 @@ const MARKETPLACE_COLUMNS = {
  * @property {string | null} unit_column
  */
 
-/** The route needs a view that the catalog lacks. */
-export class MissingViewError extends Error {}
-
 export class Catalog {
   /** @type {Map<string, string>} */
   refusalsByView = new Map();
@@ -53,25 +70,89 @@ export class Catalog {
     this.rollups = rollups;
   }
 
+  /** @param {string | null} name */
+  findRollup(name) {
+    return this.rollups.find((rollup) => rollup.name === name);
+  }
+
+  /**
+   * Returns why the marketplace pages cannot use a view, or null if they can.
+   * @param {string} name a view of the marketplace schemas
+   */
+  describeMismatch(name) {
+    const rollup = this.findRollup(name);
+    if (!rollup) {
+      return describeMissingView(name);
+    }
+    const columnNames = [...rollup.dimensions, ...rollup.measures].map((column) => column.name);
+    const { dimensions, measures } = MARKETPLACE_COLUMNS[name];
+    const missingName = [...dimensions, ...measures].find((other) => !columnNames.includes(other));
+    if (missingName !== undefined) {
+      return describeMissingColumn(name, missingName);
+    }
+    const lacksTime = name === ORDER_VIEW && findOrderTime(rollup) === undefined;
+    return lacksTime ? `The view ${name} has no time column.` : null;
+  }
+
   /** @param {string} name a view of the marketplace schemas */
   hasMarketplaceView(name) {
-    const rollup = this.rollups.find((candidate) => candidate.name === name);
-    const columns = [...(rollup?.dimensions ?? []), ...(rollup?.measures ?? [])];
-    return ["day", ...MARKETPLACE_COLUMNS[name]].every((expected) =>
-      columns.some((column) => column.name === expected),
-    );
+    return this.describeMismatch(name) === null;
+  }
+
+  /** @param {string} name a view of the marketplace schemas */
+  requireMarketplaceView(name) {
+    const mismatch = this.describeMismatch(name);
+    if (mismatch !== null) {
+      throw new SchemaMismatchError(mismatch, name);
+    }
+  }
+
+  /**
+   * Returns why `canRead` is false, or null.
+   * @param {string} name a view of the marketplace schemas
+   */
+  describeRefusal(name) {
+    return this.describeMismatch(name) ?? this.refusalsByView.get(name) ?? null;
   }
 
   /** @param {string} name a view of the marketplace schemas */
   canRead(name) {
-    return this.hasMarketplaceView(name) && !this.refusalsByView.has(name);
+    return this.describeRefusal(name) === null;
   }
 }
 
-export function describeMissingRevenue() {
+/**
+ * The catalog names no time column of current rows. A wrong choice gives rows that do not add up.
+ * @param {Rollup | undefined} orders
+ */
+export function findOrderTime(orders) {
+  const times = orders?.dimensions.filter(isTemporal) ?? [];
+  return times.find(({ name }) => name === "order_time") ?? times.at(0);
+}
+
+/**
+ * A node does not tell a seller whether a view exists.
+ * @param {string} name
+ */
+export function describeMissingView(name) {
   return getClaims().role === "seller"
-    ? "The revenue figures are not granted to sellers. Ask the marketplace's operator for access."
-    : `This lake lacks the marketplace's view ${REVENUE_VIEW}. “Views” shows the ones that it has.`;
+    ? `The view “${name}” was renamed or dropped, or is not granted to sellers. Ask the marketplace's operator.`
+    : `This lake has no view “${name}”.`;
+}
+
+/**
+ * @param {string} view a view of the marketplace schemas
+ * @param {import("./api.js").QueryParameters & { group_by?: string }} parameters
+ * @returns {Query}
+ */
+export function createMarketplaceQuery(view, parameters) {
+  const { dimensions, measures } = MARKETPLACE_COLUMNS[view];
+  /** @type {Query["expectedColumns"]} */
+  const expectedColumns = new Map(measures.map((name) => [name, "an integer"]));
+  for (const name of parameters.group_by?.split(",") ?? dimensions) {
+    expectedColumns.set(name, DIMENSION_KINDS[name] ?? "any value");
+  }
+  return { view, parameters, expectedColumns };
 }
 
 /** @type {Catalog | null} */
@@ -89,22 +170,24 @@ export async function loadWithCatalog(signal, load) {
   const previous = cached && performance.now() - cached.loadMillis < MAX_AGE_MILLIS ? cached : null;
   const catalog = previous ?? new Catalog((await fetchJson("v1/views", signal)).views);
   cached = catalog;
-  document.body.dataset.hasMarketplace = String(catalog.hasMarketplaceView(REVENUE_VIEW));
+  document.body.dataset.hasMarketplace = String(catalog.findRollup(REVENUE_VIEW) !== undefined);
   for (;;) {
     try {
       return await load(catalog);
     } catch (error) {
       signal.throwIfAborted();
       cached = null;
-      if (!(error instanceof RefusalError)) {
+      if (!(error instanceof RefusalError || error instanceof SchemaMismatchError)) {
         throw error;
       }
-      if (previous && (error.lacksView || error.status === 400)) {
+      const isRefusal = error instanceof RefusalError;
+      if (previous && (!isRefusal || error.lacksView || error.status === 400)) {
         return loadWithCatalog(signal, load);
       }
-      const name = /\bview=(\w+)/.exec(error.detail)?.[1] ?? REVENUE_VIEW;
+      const name = error.view ?? REVENUE_VIEW;
       if (
         name === REVENUE_VIEW ||
+        name === ORDER_VIEW ||
         !Object.hasOwn(MARKETPLACE_COLUMNS, name) ||
         !catalog.canRead(name)
       ) {

@@ -4,7 +4,7 @@
  * exact value.
  */
 
-import { formatQuery } from "./api.js";
+import { createMarketplaceQuery } from "./catalog.js";
 import { getElement, renderTable } from "./dom.js";
 import { createMoneyFormatter, formatCount } from "./format.js";
 
@@ -52,7 +52,7 @@ const CARDS = [
       limit: "10",
     },
     formatRow: (row, formatMoney) => [
-      row.region ?? "No region",
+      row.region?.toString() ?? "No region",
       formatCount(row.order_count),
       formatMoney(row.net_cents),
     ],
@@ -63,7 +63,7 @@ const CARDS = [
     view: "category_daily_sales",
     parameters: { group_by: "category", ...TOP_SALES },
     formatRow: (row, formatMoney) => [
-      row.category ?? "No category",
+      row.category?.toString() ?? "No category",
       formatCount(row.unit_count),
       formatMoney(row.sales_cents),
     ],
@@ -80,7 +80,7 @@ export function listCardQueries(catalog, page, filter) {
   return Object.fromEntries(
     CARDS.filter((card) => card.page === page && catalog.canRead(card.view)).map((card) => [
       card.id,
-      formatQuery(card.view, { ...filter, ...card.parameters }),
+      createMarketplaceQuery(card.view, { ...filter, ...card.parameters }),
     ]),
   );
 }
@@ -94,12 +94,12 @@ export function listCardQueries(catalog, page, filter) {
 export function renderCards(catalog, page, rowsById, currency) {
   const formatMoney = createMoneyFormatter(currency);
   for (const card of CARDS) {
-    const isShown = card.page === page && catalog.hasMarketplaceView(card.view);
+    const isShown = card.page === page && catalog.findRollup(card.view) !== undefined;
     getElement(`${card.id}-card`).hidden = !isShown;
     renderTable(
       `${card.id}-table`,
       (rowsById[card.id] ?? []).map((row) => card.formatRow(row, formatMoney)),
-      catalog.refusalsByView.get(card.view) ?? "No orders in this range",
+      catalog.describeRefusal(card.view) ?? "No orders in this range",
     );
   }
 }

@@ -80,12 +80,13 @@ export function renderExploreControls(rollups, rollup, route) {
   renderOptions("group", groups, route.group ?? ALL_DIMENSIONS);
   renderOptions(
     "measure",
-    measures.map(({ name }) => [name, name]),
+    measures.length > 0 ? measures.map(({ name }) => [name, name]) : [["", "None"]],
     route.measure ?? "",
   );
-  getElement("measure-field").hidden = measures.length === 0;
+  getElement("measure-field").hidden = measures.length === 0 && route.measure === null;
+  const hasChoices = route.filters.size > 0 || (route.group ?? ALL_DIMENSIONS) !== ALL_DIMENSIONS;
   for (const id of ["group-field", "apply-filters"]) {
-    getElement(id).hidden = dimensions.length === 0;
+    getElement(id).hidden = dimensions.length === 0 && !hasChoices;
   }
   const container = getElement("filter-fields");
   if (container.dataset.key !== JSON.stringify(dimensions)) {

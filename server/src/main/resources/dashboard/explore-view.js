@@ -1,19 +1,19 @@
 /** Any view of the schema. The chart and the table show the rows of one query. */
 
-import { fetchPage, formatQuery } from "./api.js";
-import { loadWithCatalog, MissingViewError } from "./catalog.js";
+import { SchemaMismatchError } from "./answer-check.js";
+import { fetchPage } from "./api.js";
+import { describeMissingView, loadWithCatalog } from "./catalog.js";
 import { getElement, renderTable, renderTableHead, setText } from "./dom.js";
 import { renderExploreChart } from "./explore-chart.js";
 import { renderExploreControls } from "./explore-controls.js";
 import { ALL_DIMENSIONS, createPlan, listNumericMeasures, MAX_ROW_COUNT } from "./explore-plan.js";
-import { formatDecimal } from "./format.js";
+import { formatStoredValue } from "./format.js";
 import { getClaims } from "./session.js";
-import { Decimal } from "./transport.js";
 
 /** @import { Rollup } from "./catalog.js" */
 /** @import { Plan } from "./explore-plan.js" */
 /** @import { Route } from "./route.js" */
-/** @typedef {Record<string, bigint | Decimal | string | boolean | null>} AnyRow */
+/** @typedef {Record<string, unknown>} AnyRow */
 
 const MAX_RANKED_BAR_COUNT = 12;
 
@@ -33,13 +33,16 @@ export const exploreView = {
       const rollup = rollups.find(({ name }) => name === route.rollup);
       renderExploreControls(rollups, rollup, route);
       if (!rollup) {
-        throw new MissingViewError(describeMissingRollup(route.rollup));
+        throw new SchemaMismatchError(describeMissingRollup(route.rollup), null);
       }
       if (route.group === null) {
         return { redirect: await chooseDefaults(rollup, route, signal) };
       }
       const plan = createPlan(rollup, route);
-      const query = formatQuery(rollup.name, { ...plan.parameters, limit: `${MAX_ROW_COUNT + 1}` });
+      const query = createQuery(rollup, plan.columnNames, {
+        ...plan.parameters,
+        limit: `${MAX_ROW_COUNT + 1}`,
+      });
       const { snapshot, results, columnNames } = await fetchPage([query], null, signal);
       const rows = /** @type {AnyRow[]} */ (/** @type {unknown} */ (results[0]));
       const csvExport = { view: rollup.name, parameters: plan.parameters, snapshot, scope: null };
@@ -47,7 +50,7 @@ export const exploreView = {
         snapshot,
         exportsByButtonId: { "download-explore": csvExport },
         render() {
-          renderChart(rollup, plan, rows.slice(0, MAX_ROW_COUNT));
+          renderChart(rollup, plan, rows);
           renderRows(plan, columnNames[0], rows);
         },
       };
@@ -56,10 +59,27 @@ export const exploreView = {
 
 /** @param {string | null} name */
 function describeMissingRollup(name) {
-  if (getClaims().role === "seller") {
-    return `${name === null ? "No view is" : `The view “${name}” is not`} granted to sellers. Ask the marketplace's operator for access.`;
+  if (name !== null) {
+    return describeMissingView(name);
   }
-  return name === null ? "This lake has no view yet." : `This lake has no view “${name}”.`;
+  return getClaims().role === "seller"
+    ? "No view is granted to sellers. Ask the marketplace's operator for access."
+    : "This lake has no view yet.";
+}
+
+/**
+ * @param {Rollup} rollup
+ * @param {string[]} columnNames all those of the answer
+ * @param {import("./api.js").QueryParameters} parameters
+ * @returns {import("./answer-check.js").Query}
+ */
+function createQuery(rollup, columnNames, parameters) {
+  return {
+    view: rollup.name,
+    parameters,
+    expectedColumns: new Map(columnNames.map((name) => [name, "any value"])),
+    refusesOtherColumns: true,
+  };
 }
 
 /**
@@ -71,13 +91,13 @@ function describeMissingRollup(name) {
  */
 async function chooseDefaults(rollup, route, signal) {
   const measures = listNumericMeasures(rollup);
-  const measure = measures.find(({ name }) => name === route.measure) ?? measures.at(-1);
+  const measure = route.measure ?? measures.at(-1)?.name ?? null;
   const dimension = rollup.time_column ?? rollup.dimensions[0]?.name;
   const filters = new Map(route.filters);
   const unit = rollup.unit_column;
   if (unit !== null && !filters.has(unit)) {
     const count = measures.find(({ rule, has_unit }) => rule === "sum" && !has_unit)?.name;
-    const query = formatQuery(rollup.name, {
+    const query = createQuery(rollup, count ? [unit, count] : [unit], {
       group_by: unit,
       measures: count ?? "",
       order_by: count ? `-${count}` : null,
@@ -91,37 +111,40 @@ async function chooseDefaults(rollup, route, signal) {
     }
   }
   const group = measure && dimension ? dimension : ALL_DIMENSIONS;
-  return { ...route, group, measure: measure?.name ?? null, filters };
+  return { ...route, group, measure, filters };
 }
 
 /**
  * @param {Rollup} rollup
  * @param {Plan} plan
- * @param {AnyRow[]} rows
+ * @param {AnyRow[]} allRows more than `MAX_ROW_COUNT` if the answer was truncated
  */
-function renderChart(rollup, { measure, groupBy, isByTime, mixesUnits }, rows) {
-  getElement("explore-chart-card").hidden = !measure || rows.length === 0;
+function renderChart(rollup, { measure, groupBy, isByTime, mixesUnits }, allRows) {
+  getElement("explore-chart-card").hidden = !measure || allRows.length === 0;
   if (!measure) {
     return;
   }
+  const rows = allRows.slice(0, MAX_ROW_COUNT);
+  const isTruncated = allRows.length > rows.length;
   const unit = rollup.unit_column ?? "";
-  const hasOneUnit = !mixesUnits || rows.every((row) => row[unit] === rows[0][unit]);
+  let refusal = null;
+  if (mixesUnits && (isTruncated || rows.some((row) => row[unit] !== rows[0][unit]))) {
+    refusal = `Filter ${unit} to one value: amounts in different units are not comparable.`;
+  } else if (isByTime && isTruncated && groupBy.length > 1) {
+    refusal = `Filter ${groupBy.slice(1).join(", ")} to one value: there are over ${MAX_ROW_COUNT} groups, so a chart would be incomplete.`;
+  }
   const shownRows = isByTime ? rows.toReversed() : rows.slice(0, MAX_RANKED_BAR_COUNT);
   const grouping = groupBy.length > 0 ? ` by ${groupBy.join(", ")}` : "";
   setText("explore-chart-title", measure.name + grouping);
-  const scope = shownRows.length < rows.length ? `The largest ${shownRows.length}` : "";
-  setText(
-    "explore-chart-note",
-    hasOneUnit
-      ? scope
-      : `Filter ${unit} to one value: amounts in different units are not comparable.`,
-  );
-  getElement("explore-chart-frame").hidden = !hasOneUnit;
-  if (hasOneUnit) {
+  const scope = `The ${isByTime ? "newest" : "largest"} ${shownRows.length}`;
+  setText("explore-chart-note", refusal ?? (shownRows.length < allRows.length ? scope : ""));
+  getElement("explore-chart-frame").hidden = refusal !== null;
+  if (refusal === null) {
     const bars = shownRows.map((row) => ({
-      label: groupBy.map((name) => formatValue(row[name], false)).join(" · ") || "All rows",
-      value: row[measure.name] === null ? null : Number(formatValue(row[measure.name], false)),
-      text: formatValue(row[measure.name], true),
+      label: groupBy.map((name) => formatStoredValue(row[name], false)).join(" · ") || "All rows",
+      value:
+        row[measure.name] === null ? null : Number(formatStoredValue(row[measure.name], false)),
+      text: formatStoredValue(row[measure.name], true),
     }));
     renderExploreChart(bars, isByTime);
   }
@@ -145,20 +168,10 @@ function renderRows({ groupBy, isByTime, omittedMeasures }, columnNames, rows) {
   renderTableHead("explore-table", columnNames);
   const cells = rows.slice(0, MAX_ROW_COUNT).map((row) =>
     columnNames.map((name) => ({
-      text: formatValue(row[name], !groupBy.includes(name)),
+      text: formatStoredValue(row[name], !groupBy.includes(name)),
       wraps: typeof row[name] === "string",
       tone: /** @type {"muted" | ""} */ (row[name] === null ? "muted" : ""),
     })),
   );
   renderTable("explore-table", cells, "No rows match these filters");
-}
-
-/**
- * @param {AnyRow[string]} value
- * @param {boolean} groupsDigits false for an id
- */
-function formatValue(value, groupsDigits) {
-  const text = value instanceof Decimal ? value.text : String(value ?? "NULL");
-  const isNumber = value instanceof Decimal || typeof value === "bigint";
-  return groupsDigits && isNumber ? formatDecimal(text) : text;
 }

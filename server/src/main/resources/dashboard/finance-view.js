@@ -1,22 +1,41 @@
-/** Totals at the newest snapshot or at a tag, the tags, and the last result of `verify`. */
+/**
+ * Totals at the newest snapshot or at a tag, the tags, and the last result of `verify`. A tag keeps
+ * the views and columns of its time, so the totals follow the answer and never the catalog.
+ */
 
-import { fetchPage, fetchStatus, fetchTags, formatQuery } from "./api.js";
+import { SchemaMismatchError } from "./answer-check.js";
+import { fetchPage, fetchStatus, fetchTags } from "./api.js";
+import { loadWithCatalog, REFUND_VIEW, REVENUE_VIEW } from "./catalog.js";
+import { getElement, renderTable, renderTableHead, setText } from "./dom.js";
 import {
-  describeMissingRevenue,
-  loadWithCatalog,
-  MissingViewError,
-  REFUND_VIEW,
-  REVENUE_VIEW,
-} from "./catalog.js";
-import { getElement, renderTable, setText } from "./dom.js";
-import { createMoneyFormatter, formatCount, formatDayRange, formatTime } from "./format.js";
+  createMoneyFormatter,
+  formatCount,
+  formatDayRange,
+  formatStoredValue,
+  formatTime,
+} from "./format.js";
 import { renderOptions } from "./pickers.js";
 import { formatRoute, getDayRange } from "./route.js";
 import { RefusalError } from "./transport.js";
 
 /** @import { QueryParameters, Row, Status, Tag } from "./api.js" */
 
+/**
+ * @typedef {object} TotalColumn
+ * @property {string} label
+ * @property {boolean} isAsStored whether the page does not know the column's meaning
+ * @property {(currency: string) => string} formatCell
+ */
+
 const LISTED_TAG_COUNT = 10;
+
+const REVENUE_LABELS = new Map([
+  ["order_count", "Orders"],
+  ["gross_cents", "Gross"],
+  ["refund_cents", "Refunded"],
+  ["net_cents", "Net"],
+]);
+const REFUND_LABELS = new Map([["refund_cents", "Refunds paid"]]);
 
 /** @type {import("./app.js").View} */
 export const financeView = {
@@ -27,23 +46,25 @@ export const financeView = {
   formatTitle: () => "Finance",
 
   async loadScreen(route, signal) {
-    const [tags, status] = await Promise.all([fetchTags(signal), fetchStatus(signal)]);
+    const [tags, status] = await Promise.all([
+      fetchTags(signal),
+      fetchStatus(signal),
+      // It chooses the links to the other pages.
+      loadWithCatalog(signal, async () => {}),
+    ]);
     const tag = tags.find(({ name }) => name === route.tag);
     // A range that ended today would change a tag's totals at midnight.
     const range = route.range === "all" ? null : getDayRange(route, tag?.committed_at);
     /** @type {QueryParameters} */
     const filter = range ? { "day.gte": range.from, "day.lte": range.to } : {};
-    const page = await loadWithCatalog(signal, (catalog) => {
-      if (!catalog.hasMarketplaceView(REVENUE_VIEW)) {
-        throw new MissingViewError(describeMissingRevenue());
-      }
-      const views = [REVENUE_VIEW, ...(catalog.canRead(REFUND_VIEW) ? [REFUND_VIEW] : [])];
-      const queries = views.map((view) => formatQuery(view, { ...filter, group_by: "currency" }));
-      return fetchPage(queries, route.tag, signal, false);
-    }).catch(recoverFromInvalidQuery);
+    const page = await fetchTotals(filter, route.tag, signal).catch(recoverFromInvalidQuery);
     const hasFigures = !(page instanceof Error);
     if (hasFigures && route.tag !== null && page.snapshot.id !== tag?.snapshot_id) {
-      throw new Error(`The tag “${route.tag}” was created while it was loading.`);
+      // A tag in a source's gap is answered at the snapshot of its companion.
+      const currentTag = (await fetchTags(signal)).find(({ name }) => name === route.tag);
+      if (tag === undefined || currentTag?.snapshot_id !== tag.snapshot_id) {
+        throw new Error(`The tag “${route.tag}” was created while it was loading.`);
+      }
     }
     const scope = { parameters: filter, scope: { seller: null, currency: null, range } };
     return {
@@ -57,7 +78,7 @@ export const financeView = {
         : undefined,
       render() {
         getElement("finance-figures").hidden = !hasFigures;
-        setText("finance-placeholder", hasFigures ? "" : page.message);
+        setText("finance-placeholder", hasFigures ? "" : describeFailure(page, route.tag));
         if (hasFigures) {
           const days = range ? formatDayRange(range) : "All time";
           setText(
@@ -65,7 +86,7 @@ export const financeView = {
             `${days}. Refunds paid are by the day of payment in New York, the rest by the day of the order in UTC.`,
           );
           getElement("download-refunds").hidden = page.results.length < 2;
-          renderTotals(page.results[0], page.results.at(1));
+          renderTotals(page, route.tag);
         }
         renderTags(tags, route);
         renderVerification(status.last_verification, tag);
@@ -75,12 +96,47 @@ export const financeView = {
 };
 
 /**
+ * Reads both views at one snapshot, or only the revenue if the refunds cannot be read.
+ * @param {QueryParameters} filter
+ * @param {string | null} tag
+ * @param {AbortSignal} signal
+ */
+async function fetchTotals(filter, tag, signal) {
+  /** @type {import("./answer-check.js").Query[]} */
+  const queries = [REVENUE_VIEW, REFUND_VIEW].map((view) => ({
+    view,
+    parameters: { ...filter, group_by: "currency" },
+    expectedColumns: new Map([["currency", "text"]]),
+  }));
+  const fixed = tag === null ? null : { tag };
+  try {
+    return { ...(await fetchPage(queries, fixed, signal, false)), refundFailure: null };
+  } catch (error) {
+    const mayConcernRefunds =
+      error instanceof RefusalError && (error.lacksView || error.view === REFUND_VIEW);
+    const refundFailure = mayConcernRefunds ? error : recoverFromInvalidQuery(error);
+    return { ...(await fetchPage(queries.slice(0, 1), fixed, signal, false)), refundFailure };
+  }
+}
+
+/**
+ * @param {Error} error
+ * @param {string | null} tag
+ */
+function describeFailure(error, tag) {
+  if (error instanceof RefusalError && /\bview=\w+ does not exist/.test(error.detail)) {
+    return `${tag === null ? "This lake" : `The tag “${tag}”`} has no view “${error.view}”.`;
+  }
+  return error.message;
+}
+
+/**
  * A missing view or tag leaves the tags and the verification to show.
  * @param {unknown} error
  */
 function recoverFromInvalidQuery(error) {
   if (
-    error instanceof MissingViewError ||
+    error instanceof SchemaMismatchError ||
     (error instanceof RefusalError && [400, 404].includes(error.status))
   ) {
     return error;
@@ -89,25 +145,69 @@ function recoverFromInvalidQuery(error) {
 }
 
 /**
- * @param {Row[]} revenueRows
- * @param {Row[] | undefined} refundRows undefined if their view is not readable
+ * @param {Awaited<ReturnType<typeof fetchTotals>>} page
+ * @param {string | null} tag
  */
-function renderTotals(revenueRows, refundRows) {
-  const revenueByCurrency = new Map(revenueRows.map((row) => [row.currency, row]));
-  const paidByCurrency = new Map(refundRows?.map((row) => [row.currency, row.refund_cents]));
-  const currencies = [...new Set([...revenueByCurrency.keys(), ...paidByCurrency.keys()])].sort();
-  const cells = currencies.map((currency) => {
-    const formatMoney = createMoneyFormatter(currency);
-    const row = revenueByCurrency.get(currency);
-    const amounts = [row?.gross_cents, row?.refund_cents, row?.net_cents];
-    return [
-      currency,
-      formatCount(row?.order_count ?? 0n),
-      ...amounts.map((amount) => formatMoney(amount ?? 0n)),
-      refundRows ? formatMoney(paidByCurrency.get(currency) ?? 0n) : "–",
-    ];
-  });
+function renderTotals({ results, columnNames, refundFailure }, tag) {
+  const columns = [
+    ...listColumns(results[0], columnNames[0], REVENUE_LABELS, ""),
+    ...(refundFailure
+      ? [{ label: "Refunds paid", isAsStored: false, formatCell: () => "–" }]
+      : listColumns(results[1], columnNames[1], REFUND_LABELS, "Refunds paid: ")),
+  ];
+  const hasStoredColumns = columns.some((column) => column.isAsStored);
+  const notes = [
+    hasStoredColumns
+      ? "The views' measures are not the usual ones. Those under their own names are as the view stores them."
+      : "",
+    refundFailure ? `Refunds paid are not shown. ${describeFailure(refundFailure, tag)}` : "",
+  ];
+  setText("finance-column-note", notes.join(" ").trim());
+  const isComplete =
+    !hasStoredColumns && columns.length === REVENUE_LABELS.size + REFUND_LABELS.size;
+  getElement("finance-table").toggleAttribute("data-usual-columns", isComplete);
+  renderTableHead("finance-table", ["Currency", ...columns.map(({ label }) => label)]);
+  const currencies = [...new Set(results.flat().map((row) => row.currency))].sort();
+  const cells = currencies.map((currency) => [
+    currency,
+    ...columns.map(({ formatCell }) => formatCell(currency)),
+  ]);
   renderTable("finance-table", cells, "No orders or refunds in this range");
+}
+
+/**
+ * Returns the labelled measures of an answer. If it lacks one, the others stand in as stored.
+ * @param {Row[]} rows
+ * @param {string[]} columnNames
+ * @param {Map<string, string>} labelsByName
+ * @param {string} labelPrefix that of the other measures
+ * @returns {TotalColumn[]}
+ */
+function listColumns(rows, columnNames, labelsByName, labelPrefix) {
+  const rowsByCurrency = new Map(rows.map((row) => [row.currency, row]));
+  const knownNames = [...labelsByName.keys()].filter(
+    (name) =>
+      columnNames.includes(name) && rows.every((row) => typeof Reflect.get(row, name) === "bigint"),
+  );
+  const otherNames =
+    knownNames.length < labelsByName.size
+      ? columnNames.filter((name) => name !== "currency" && !knownNames.includes(name))
+      : [];
+  return [...knownNames, ...otherNames].map((name) => {
+    const isAsStored = otherNames.includes(name);
+    return {
+      label: isAsStored ? labelPrefix + name : (labelsByName.get(name) ?? name),
+      isAsStored,
+      formatCell(currency) {
+        const row = rowsByCurrency.get(currency);
+        if (isAsStored) {
+          return row ? formatStoredValue(Reflect.get(row, name), true) : "–";
+        }
+        const sum = row ? Reflect.get(row, name) : 0n;
+        return name === "order_count" ? formatCount(sum) : createMoneyFormatter(currency)(sum);
+      },
+    };
+  });
 }
 
 /**
@@ -151,7 +251,7 @@ function renderVerification(verification, tag) {
       : `Groups that differ: ${formatCount(difference_count)}`;
   const source = `${formatCount(snapshot_id)}, reported ${formatTime(reported_at)}`;
   if (tag && tag.snapshot_id !== snapshot_id) {
-    setText("verification", "This tag is not the one that was verified", "muted");
+    setText("verification", "The last verification was of another snapshot", "muted");
     setText(
       "verification-detail",
       `${result} at snapshot ${source}`,

@@ -1,5 +1,7 @@
 /** Text for amounts, counts and times. Amounts are never converted to floating point. */
 
+import { Decimal } from "./transport.js";
+
 /**
  * The ISO 4217 minor units, from the node. A browser's own digits are those of everyday prices,
  * which differ: it gives IQD 0 instead of 3.
@@ -57,7 +59,7 @@ export function formatCount(count) {
 }
 
 /** @param {string} text an exact number, whose fraction keeps all its digits */
-export function formatDecimal(text) {
+function formatDecimal(text) {
   const digitCount = text.split(".")[1]?.length ?? 0;
   let format = decimalFormatsByScale.get(digitCount);
   if (!format) {
@@ -68,6 +70,17 @@ export function formatDecimal(text) {
     decimalFormatsByScale.set(digitCount, format);
   }
   return format.format(/** @type {`${number}`} */ (text));
+}
+
+/**
+ * Formats a value of any column as its view stores it.
+ * @param {unknown} value
+ * @param {boolean} groupsDigits false for an id
+ */
+export function formatStoredValue(value, groupsDigits) {
+  const text = value instanceof Decimal ? value.text : String(value ?? "NULL");
+  const isNumber = value instanceof Decimal || typeof value === "bigint";
+  return groupsDigits && isNumber ? formatDecimal(text) : text;
 }
 
 /**

@@ -26,7 +26,7 @@ export function readClocks() {
  */
 export function renderFreshness(freshness, failure) {
   const snapshot = freshness?.snapshot;
-  const ageMillis = freshness && !snapshot?.tag ? computeAgeMillis(freshness) : 0;
+  const ageMillis = freshness && !snapshot?.isFixed ? computeAgeMillis(freshness) : 0;
   const isStale = ageMillis > STALE_AGE_MILLIS;
   document.body.dataset.stale = String(isStale);
 
@@ -38,13 +38,13 @@ export function renderFreshness(freshness, failure) {
     setText("freshness-label", freshness ? "Retrying" : "No data", "warning");
   } else if (freshness?.warning) {
     setText("freshness-label", freshness.warning, "warning");
-  } else if (snapshot?.tag) {
-    setText("freshness-label", `Tag ${snapshot.tag}`);
+  } else if (snapshot?.isFixed) {
+    setText("freshness-label", snapshot.tag === null ? "Fixed" : `Tag ${snapshot.tag}`);
   } else {
     setText("freshness-label", freshness ? "Live" : "Loading", freshness ? "good" : "muted");
   }
 
-  const age = snapshot?.tag ? formatTime(snapshot.committedAt) : formatAge(ageMillis);
+  const age = snapshot?.isFixed ? formatTime(snapshot.committedAt) : formatAge(ageMillis);
   const source = snapshot ? `Snapshot ${formatCount(snapshot.id)}` : "Status";
   setText("freshness-detail", freshness ? `${source} · ${age}` : "");
 }

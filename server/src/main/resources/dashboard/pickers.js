@@ -77,11 +77,12 @@ export function listenToPickers(navigate, getSnapshot, signal) {
 export function renderPickers(route) {
   for (const view of VIEW_NAMES) {
     const link = getElementOfType(`${view}-link`, HTMLAnchorElement);
+    const isParent = view === "seller" && route.view === "orders";
     link.hidden = !listAllowedViews().includes(view);
-    link.href = formatRoute({ ...route, view, seller: null, tag: null });
-    link.ariaCurrent = view === route.view ? "page" : null;
+    link.href = formatRoute({ ...route, view, seller: isParent ? route.seller : null, tag: null });
+    link.ariaCurrent = view === route.view || isParent ? "page" : null;
   }
-  const hasRange = route.view !== "health" && route.view !== "explore";
+  const hasRange = ["seller", "marketplace", "finance"].includes(route.view);
   const isCustom = route.range === "custom" && hasRange;
   const visibilityByName = {
     seller: route.view === "seller" && getClaims().role !== "seller",

@@ -16,8 +16,9 @@ let chart;
  * @param {string[]} days every day of the range
  * @param {import("./api.js").Row[]} rows those of the days with orders
  * @param {string} currency
+ * @param {(day: string) => HTMLAnchorElement | undefined} findLink returns what a bar opens
  */
-export function renderChart(days, rows, currency) {
+export function renderChart(days, rows, currency, findLink) {
   const rowsByDay = new Map(rows.map((row) => [row.day, row]));
   const formatMoney = createMoneyFormatter(currency);
   const formatTick = createMoneyFormatter(currency, {
@@ -49,6 +50,10 @@ export function renderChart(days, rows, currency) {
     dataset.backgroundColor = style.getPropertyValue(colorProperty);
   }
   chart.options.interaction = { mode: "index", intersect: false };
+  chart.options.onClick = (_, [bar]) => findLink(days[bar?.index])?.click();
+  chart.options.onHover = (_, [bar], { canvas }) => {
+    canvas.style.cursor = findLink(days[bar?.index]) ? "pointer" : "";
+  };
   chart.options.scales = {
     x: {
       stacked: true,

@@ -1,10 +1,10 @@
 /** The seller view, and the marketplace view: the same tiles over all sellers, with a ranking. */
 
-import { fetchNamedPage, formatQuery } from "./api.js";
+import { fetchNamedPage } from "./api.js";
 import {
-  describeMissingRevenue,
+  createMarketplaceQuery,
   loadWithCatalog,
-  MissingViewError,
+  ORDER_VIEW,
   REFUND_VIEW,
   REVENUE_VIEW,
 } from "./catalog.js";
@@ -19,7 +19,7 @@ import {
 } from "./format.js";
 import { renderOptions } from "./pickers.js";
 import { renderChart } from "./revenue-chart.js";
-import { addDays, formatRoute, getDayRange } from "./route.js";
+import { addDays, describeSeller, formatRoute, getDayRange, selectSeller } from "./route.js";
 import { getClaims } from "./session.js";
 
 /** @import { Catalog } from "./catalog.js" */
@@ -50,12 +50,11 @@ export const revenueView = {
  * @returns {ReturnType<import("./app.js").View["loadScreen"]>}
  */
 async function loadRevenue(catalog, route, signal) {
-  if (!catalog.hasMarketplaceView(REVENUE_VIEW)) {
-    if (catalog.rollups.length > 0 && !new URLSearchParams(location.search).has("view")) {
-      return { redirect: { ...route, view: "explore" } };
-    }
-    throw new MissingViewError(describeMissingRevenue());
+  const hasOnlyOtherViews = catalog.rollups.length > 0 && !catalog.findRollup(REVENUE_VIEW);
+  if (hasOnlyOtherViews && !new URLSearchParams(location.search).has("view")) {
+    return { redirect: { ...route, view: "explore" } };
   }
+  catalog.requireMarketplaceView(REVENUE_VIEW);
   if (route.seller !== null && !/^-?\d+$/.test(route.seller)) {
     throw new Error(`The seller “${route.seller}” is not a whole number.`);
   }
@@ -71,29 +70,33 @@ async function loadRevenue(catalog, route, signal) {
     route.view === "seller" && route.seller === null && getClaims().role !== "seller";
 
   const hasRefunds = catalog.canRead(REFUND_VIEW);
-  /** @type {Record<string, string>} */
+  /** @type {Record<string, import("./answer-check.js").Query>} */
   const queries = {
-    totals: formatQuery(REVENUE_VIEW, { ...scope, group_by: "currency", order_by: "-order_count" }),
+    totals: createMarketplaceQuery(REVENUE_VIEW, {
+      ...scope,
+      group_by: "currency",
+      order_by: "-order_count",
+    }),
   };
   if (hasRefunds) {
-    queries.refundTotals = formatQuery(REFUND_VIEW, { ...scope, group_by: "currency" });
+    queries.refundTotals = createMarketplaceQuery(REFUND_VIEW, { ...scope, group_by: "currency" });
   }
   if (route.currency !== null) {
-    queries.days = formatQuery(REVENUE_VIEW, { ...filter, group_by: "day" });
-    queries.previousTotals = formatQuery(REVENUE_VIEW, {
+    queries.days = createMarketplaceQuery(REVENUE_VIEW, { ...filter, group_by: "day" });
+    queries.previousTotals = createMarketplaceQuery(REVENUE_VIEW, {
       ...filter,
       ...previousDays,
       group_by: "currency",
     });
     if (hasRefunds) {
-      queries.reasons = formatQuery(REFUND_VIEW, {
+      queries.reasons = createMarketplaceQuery(REFUND_VIEW, {
         ...filter,
         group_by: "reason",
         order_by: "-refund_cents",
       });
     }
     if (route.view === "marketplace" || lacksSeller) {
-      queries.topSellers = formatQuery(REVENUE_VIEW, { ...filter, ...ranking });
+      queries.topSellers = createMarketplaceQuery(REVENUE_VIEW, { ...filter, ...ranking });
     }
     Object.assign(queries, lacksSeller ? {} : listCardQueries(catalog, route.view, filter));
   }
@@ -132,7 +135,9 @@ async function loadRevenue(catalog, route, signal) {
       if (!isEmpty) {
         const total = totals.find((row) => row.currency === currency);
         renderTotals(total, previousTotals[0], range, currency);
-        renderDays(days, range, currency, (day) => formatOrdersUrl(catalog, route, day));
+        renderDays(days, range, currency, (day) =>
+          formatOrdersUrl(catalog, route, day, snapshot.id),
+        );
         renderTopSellers(topSellers, total?.net_cents ?? 0n, route, currency);
         renderReasons(catalog, reasons, currency);
         renderCards(catalog, route.view, rows, currency);
@@ -143,25 +148,7 @@ async function loadRevenue(catalog, route, signal) {
 }
 
 /**
- * Repeats a seller's filter, because a node without a secret ignores the token.
- * @param {Route} route
- * @returns {import("./api.js").QueryParameters}
- */
-function selectSeller(route) {
-  const [, column, value] = /^([^=]+)=(.*)$/s.exec(getClaims().filter ?? "") ?? [];
-  return column === undefined ? { seller_id: route.seller } : { [column]: value };
-}
-
-/**
- * Returns the selected seller's id or the token's filter, or null for all sellers.
- * @param {Route} route
- */
-function describeSeller(route) {
-  return route.seller ?? getClaims().filter?.replace(/^seller_id=/, "") ?? null;
-}
-
-/**
- * @param {Row | undefined} total
+ * @param {Row | undefined} total undefined if the range has no orders
  * @param {Row | undefined} previousTotal that of the equally long range before `range`
  * @param {DayRange} range
  * @param {string} currency
@@ -207,7 +194,10 @@ function renderTotals(total, previousTotal, range, currency) {
 function renderDays(rows, range, currency, formatDayUrl) {
   setText("chart-note", `${formatDayRange(range)} · by order day, UTC`);
   const days = Array.from({ length: range.dayCount }, (_, index) => addDays(range.from, index));
-  renderChart(days, rows, currency);
+  renderChart(days, rows, currency, (day) => {
+    const rowIndex = rows.findIndex((row) => row.day === day);
+    return getElement("day-table").querySelectorAll("a")[rowIndex];
+  });
   const formatMoney = createMoneyFormatter(currency);
   const cells = rows.map((row) => [
     { text: formatDay(row.day), href: formatDayUrl(row.day) },
@@ -218,22 +208,16 @@ function renderDays(rows, range, currency, formatDayUrl) {
 }
 
 /**
- * Returns the explorer's URL of a seller's orders of one day, if the table keeps its current rows.
+ * Returns the URL of a seller's orders of one day, if the table keeps its current rows.
  * @param {Catalog} catalog
  * @param {Route} route
  * @param {string} day
+ * @param {bigint} snapshotId that of the day's figure
  */
-function formatOrdersUrl(catalog, route, day) {
-  if (route.view !== "seller" || !catalog.rollups.some(({ name }) => name === "orders")) {
-    return undefined;
-  }
-  const filters = new Map([
-    ["seller_id", route.seller ?? ""],
-    ["order_time.gte", `${day}T00:00:00Z`],
-    ["order_time.lte", `${day}T23:59:59.999999Z`],
-    ["currency", route.currency ?? ""],
-  ]);
-  return formatRoute({ ...route, view: "explore", rollup: "orders", filters });
+function formatOrdersUrl(catalog, route, day, snapshotId) {
+  return route.view === "seller" && catalog.hasMarketplaceView(ORDER_VIEW)
+    ? formatRoute({ ...route, view: "orders", day, snapshot: String(snapshotId) })
+    : undefined;
 }
 
 /**
@@ -264,17 +248,15 @@ function renderTopSellers(rows, totalNetCents, route, currency) {
  */
 function renderReasons(catalog, rows, currency) {
   if (rows === undefined) {
-    const absence =
-      getClaims().role === "seller"
-        ? "Not available to sellers"
-        : `This lake lacks the view ${REFUND_VIEW}`;
-    renderTable("reason-table", [], catalog.refusalsByView.get(REFUND_VIEW) ?? absence);
+    const isHidden = getClaims().role === "seller" && !catalog.findRollup(REFUND_VIEW);
+    const reason = isHidden ? "Not available to sellers" : catalog.describeRefusal(REFUND_VIEW);
+    renderTable("reason-table", [], reason ?? "");
     return;
   }
   const formatMoney = createMoneyFormatter(currency);
   const totalCents = rows.reduce((sum, row) => sum + row.refund_cents, 0n);
   const cells = rows.map((row) => [
-    row.reason ?? { text: "No reason given", tone: /** @type {const} */ ("muted") },
+    row.reason?.toString() ?? { text: "No reason given", tone: /** @type {const} */ ("muted") },
     formatCount(row.refund_count),
     formatMoney(row.refund_cents),
     formatShare(row.refund_cents, totalCents),

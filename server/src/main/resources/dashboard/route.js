@@ -7,7 +7,7 @@ const MAX_DAY_COUNT = 1_096;
 const DEFAULT_RANGE = "30";
 const FILTER_PREFIX = "filter.";
 
-/** @typedef {"seller" | "marketplace" | "explore" | "finance" | "health"} ViewName */
+/** @typedef {"seller" | "marketplace" | "orders" | "explore" | "finance" | "health"} ViewName */
 /** @typedef {{ from: string, to: string, dayCount: number }} DayRange */
 
 /**
@@ -19,6 +19,9 @@ const FILTER_PREFIX = "filter.";
  * @property {string} range one of `listRanges`
  * @property {string | null} from the first day of a custom range
  * @property {string | null} to its last day
+ * @property {string | null} day that of the listed orders
+ * @property {string | null} snapshot the id of the one at which they are listed
+ * @property {string | null} page the number of their page, from 1
  * @property {string | null} rollup the explored view of the schema
  * @property {string | null} group the explorer's dimension; null until its defaults are chosen
  * @property {string | null} measure that of the explorer's chart
@@ -32,11 +35,11 @@ const FILTER_PREFIX = "filter.";
 export function listAllowedViews() {
   switch (getClaims().role) {
     case "seller":
-      return ["seller", "explore"];
+      return ["seller", "orders", "explore"];
     case "writer":
       return ["health"];
     default:
-      return ["marketplace", "seller", "explore", "finance", "health"];
+      return ["marketplace", "seller", "orders", "explore", "finance", "health"];
   }
 }
 
@@ -61,15 +64,20 @@ export function readRoute() {
   const tag = view === "finance" ? parameters.get("tag") : null;
   const range = listRanges(view, tag).find(([value]) => value === parameters.get("range"))?.[0];
   const explored = view === "explore" ? parameters : new URLSearchParams();
+  const listed = view === "orders" ? parameters : new URLSearchParams();
+  const hasSeller = view === "seller" || view === "orders";
   return {
     view,
     // A seller's filter is in its token.
-    seller: view === "seller" && getClaims().role !== "seller" ? parameters.get("seller") : null,
+    seller: hasSeller && getClaims().role !== "seller" ? parameters.get("seller") : null,
     currency: parameters.get("currency"),
     tag,
     range: range ?? DEFAULT_RANGE,
     from: range === "custom" ? parameters.get("from") : null,
     to: range === "custom" ? parameters.get("to") : null,
+    day: listed.get("day"),
+    snapshot: listed.get("snapshot"),
+    page: listed.get("page"),
     rollup: explored.get("rollup"),
     group: explored.get("group"),
     measure: explored.get("measure"),
@@ -82,10 +90,14 @@ export function readRoute() {
 }
 
 /** @param {Route} route */
-export function formatRoute({ view, rollup, group, measure, filters, ...pickers }) {
+export function formatRoute(route) {
+  const { view, rollup, group, measure, filters, day, snapshot, page, ...pickers } = route;
   const parameters = new URLSearchParams({ view });
   const isExplorer = view === "explore";
-  for (const [name, value] of Object.entries(isExplorer ? { rollup, group, measure } : pickers)) {
+  const values = isExplorer
+    ? { rollup, group, measure }
+    : { ...pickers, ...(view === "orders" ? { day, snapshot, page } : {}) };
+  for (const [name, value] of Object.entries(values)) {
     if (value !== null) {
       parameters.set(name, value);
     }
@@ -94,6 +106,24 @@ export function formatRoute({ view, rollup, group, measure, filters, ...pickers 
     parameters.set(FILTER_PREFIX + name, value);
   }
   return `?${parameters}`;
+}
+
+/**
+ * Repeats a seller's filter, because a node without a secret ignores the token.
+ * @param {Route} route
+ * @returns {import("./api.js").QueryParameters}
+ */
+export function selectSeller(route) {
+  const [, column, value] = /^([^=]+)=(.*)$/s.exec(getClaims().filter ?? "") ?? [];
+  return column === undefined ? { seller_id: route.seller } : { [column]: value };
+}
+
+/**
+ * Returns the selected seller's id or the token's filter, or null for all sellers.
+ * @param {Route} route
+ */
+export function describeSeller(route) {
+  return route.seller ?? getClaims().filter?.replace(/^seller_id=/, "") ?? null;
 }
 
 /**
@@ -117,8 +147,8 @@ export function getDayRange(route, endTime) {
   if (route.range !== "custom") {
     return getRecentDays(Number(route.range), endTime);
   }
-  const from = checkDay("first", route.from ?? "");
-  const to = checkDay("last", route.to ?? "");
+  const from = checkDay("first day", route.from ?? "");
+  const to = checkDay("last day", route.to ?? "");
   const dayCount = (Date.parse(to) - Date.parse(from)) / DAY_MILLIS + 1;
   if (dayCount < 1 || dayCount > MAX_DAY_COUNT) {
     throw new Error(`The range from ${from} to ${to} must have 1 to ${MAX_DAY_COUNT} days.`);
@@ -135,15 +165,15 @@ export function addDays(day, dayCount) {
 }
 
 /**
- * @param {"first" | "last"} bound
+ * @param {"day" | "first day" | "last day"} label
  * @param {string} day
  */
-function checkDay(bound, day) {
+export function checkDay(label, day) {
   if (day === "") {
-    throw new Error(`Choose the ${bound} day of the range.`);
+    throw new Error(`Choose the ${label} of the range.`);
   }
   if (Number.isNaN(Date.parse(day)) || addDays(day, 0) !== day) {
-    throw new Error(`The ${bound} day, “${day}”, is not a date such as 2027-01-05.`);
+    throw new Error(`The ${label}, “${day}”, is not a date such as 2027-01-05.`);
   }
   return day;
 }

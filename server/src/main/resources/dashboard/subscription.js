@@ -1,6 +1,9 @@
 /**
  * The tab's one subscription. Whenever a stream ends, the next read opens another, and the status of
  * that request says why. While push fails, as behind a proxy that buffers, pages are polled.
+ *
+ * A browser has only six HTTP/1.1 connections to a host, for all its tabs. So without multiplexing,
+ * a tab that opens a stream tells the others, which close theirs and poll.
  */
 
 import { readClocks } from "./freshness.js";
@@ -107,6 +110,16 @@ class Subscription {
 let current = null;
 let nextPushAttemptMillis = 0;
 
+const [navigation] = /** @type {PerformanceNavigationTiming[]} */ (
+  performance.getEntriesByType("navigation")
+);
+const isMultiplexed = /^h[23]/.test(navigation.nextHopProtocol);
+const streamChannel = new BroadcastChannel("stream-opened");
+
+export function closeSubscription() {
+  current?.close();
+}
+
 /**
  * Returns the page's answer at the session's snapshot or later. A repeated call waits for the next
  * event or heartbeat.
@@ -147,6 +160,9 @@ export async function readLivePage(queries, signal) {
 async function trySubscribe(queries, body, signal) {
   const subscription = new Subscription(queries, signal);
   current = subscription;
+  if (!isMultiplexed) {
+    streamChannel.postMessage(null);
+  }
   const response = await sendRequest(PATH, EVENT_STREAM, subscription.signal, body).catch(
     () => null,
   );
@@ -165,7 +181,12 @@ async function trySubscribe(queries, body, signal) {
   }
 }
 
-// A browser has only six HTTP/1.1 connections to a host, for all its tabs.
+streamChannel.addEventListener("message", () => {
+  nextPushAttemptMillis = performance.now() + PUSH_RETRY_MILLIS;
+  current?.close();
+});
+// A message would evict the document from the back/forward cache.
+addEventListener("pagehide", () => streamChannel.close());
 document.addEventListener("visibilitychange", () => {
   if (document.hidden) {
     current?.close();

@@ -15,6 +15,7 @@ export class RefusalError extends Error {
     super(describeRefusal(status, detail.replace(/^queries\[\d+\]: /, "")));
     this.status = status;
     this.detail = detail;
+    this.view = /\bview=(\w+)/.exec(detail)?.[1] ?? null;
     // Without the lake, a node cannot confirm that the view is missing.
     this.lacksView =
       status === 404 || (status === 503 && detail.includes("does not know the view"));
@@ -37,6 +38,10 @@ export class Decimal {
     this.text = text;
   }
 
+  toString() {
+    return this.text;
+  }
+
   [Symbol.toPrimitive]() {
     return BigInt(this.text);
   }
@@ -52,6 +57,9 @@ function describeRefusal(status, detail) {
   }
   const [, column, value, reason] =
     /^(.+?)(?:\.gte|\.lte)?=(.*) is invalid: (.*)$/s.exec(detail) ?? [];
+  if (status === 400 && reason?.includes("is not a dimension of")) {
+    return `The view's columns are not those of this page: ${reason}`;
+  }
   if (status === 400 && column !== undefined) {
     return `“${value}” is not valid for ${column}: ${reason}`;
   }

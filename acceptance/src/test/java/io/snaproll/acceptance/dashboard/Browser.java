@@ -76,6 +76,15 @@ final class Browser implements AutoCloseable {
     setViewportWidth(1280);
   }
 
+  /** Opens another visible window, switches to it and returns its handle. */
+  String openWindow() {
+    return driver.switchTo().newWindow(WindowType.WINDOW).getWindowHandle();
+  }
+
+  void switchToWindow(String handle) {
+    driver.switchTo().window(handle);
+  }
+
   void setViewportWidth(int widthPixels) {
     driver.executeCdpCommand(
         "Emulation.setDeviceMetricsOverride",
@@ -123,6 +132,10 @@ final class Browser implements AutoCloseable {
             (int) ((xFraction - 0.5) * size.width),
             (int) ((yFraction - 0.5) * size.height))
         .perform();
+  }
+
+  void clickMouse() {
+    new Actions(driver).click().perform();
   }
 
   void selectOption(String selectId, String value) {

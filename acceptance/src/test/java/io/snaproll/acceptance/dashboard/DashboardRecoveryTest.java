@@ -240,7 +240,7 @@ class DashboardRecoveryTest {
 
         changeSchema(recovered.getClient(0), "DROP MATERIALIZED VIEW seller_daily_refunds");
         browser.waitUntilTextIs(
-            "#reason-table tbody", "This lake lacks the view seller_daily_refunds");
+            "#reason-table tbody", "This lake has no view “seller_daily_refunds”.");
         browser.findElement("#finance-link").click();
         browser.waitUntilTextContains("#finance-table", "JPY 1 ¥900 ¥0 ¥900 –");
       }

@@ -369,7 +369,7 @@ class DashboardTest {
     assertThat(cluster.runVerify().exitCode()).isZero();
     browser.waitUntilTextContains("#verification-detail", "Every group is equal at snapshot");
     assertThat(browser.readText("#verification"))
-        .isEqualTo("This tag is not the one that was verified");
+        .isEqualTo("The last verification was of another snapshot");
     browser.selectOption("tag", "");
     browser.waitUntilTextIs("#verification", "Every group is equal");
     browser.selectOption("tag", "close");
@@ -394,7 +394,7 @@ class DashboardTest {
       browser.findElement("#finance-link").click();
       browser.waitUntilTextContains("#tag-table", "first");
       assertThat(browser.readText("#finance-placeholder"))
-          .contains("lacks the marketplace's view seller_daily_revenue");
+          .contains("has no view “seller_daily_revenue”");
       browser.findElement("#health-link").click();
       browser.waitUntilTextIs("#live-nodes", "1 of 1");
       Fixtures.changeSchema(client, Fixtures.UNCONNECTED_SOURCE_DDL);

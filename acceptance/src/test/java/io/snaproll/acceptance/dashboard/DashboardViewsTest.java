@@ -167,10 +167,7 @@ class DashboardViewsTest {
 
   @Test
   void aDayLeadsToItsOrdersIfTheTableKeepsItsCurrentRows() {
-    changeSchema(
-        admin,
-        "ALTER TABLE orders SET (time_column = 'order_time', sort_columns = 'seller_id')"
-            .replace("'", "\\u0027"));
+    SchemaChanges.applyDdl(admin, SchemaChanges.KEEP_CURRENT_ORDERS);
     openAsAnalyst("/?view=seller&seller=2&currency=JPY" + MARCH);
     browser.waitUntilTextIs("#net", "¥900");
     browser.findElement("summary").click();
@@ -178,7 +175,62 @@ class DashboardViewsTest {
 
     browser.findElement("#day-table a").click();
 
-    browser.waitUntilTextIs(ROWS + " td:is(:first-child, :last-child)", "c\n900");
+    browser.waitUntilTextIs(
+        "#order-table tr", "Order Time (UTC) Gross\nTotal of 1 ¥900\nc 12:00:00 ¥900");
+    assertThat(browser.readText("#orders-note")).contains("They do not give Refunded and Net");
+  }
+
+  @Test
+  void aTruncatedAnswerIsNotDrawnAsAWholeChart() {
+    StringBuilder lines = new StringBuilder();
+    for (int sellerId = 1_000; sellerId <= 1_200; sellerId++) {
+      lines.append(
+          formatRow(
+              "orders",
+              "'order_id':'t%d','seller_id':%d,'buyer_id':1,'order_time':'2025-01-01T12:00:00Z','currency':'%s','status':'placed','amount_cents':%d",
+              sellerId,
+              sellerId,
+              sellerId < 1_200 ? "KRW" : "DKK",
+              sellerId < 1_200 ? 1_000 : 1));
+    }
+    commitLines(lines.toString());
+    try {
+      openAsAnalyst("/?view=explore&rollup=seller_daily_buyers");
+      browser.waitUntilTextContains("#explore-chart-note", "a chart would be incomplete");
+      assertThat(browser.readTexts("#explore-chart")).isEmpty();
+      browser.findElement("[data-name='seller_id']").sendKeys("1001, 1002", Keys.ENTER);
+      browser.waitUntilTextIs(ROWS, "2025-01-01 1001 1\n2025-01-01 1002 1");
+
+      // Only the row after the limit has another currency.
+      browser.openUrl(
+          admin.getUrl()
+              + "/?view=explore&rollup=seller_daily_revenue&group=seller_id&measure=net_cents&filter.day.lte=2025-01-01");
+      browser.waitUntilTextContains("#explore-chart-note", "Filter currency to one value");
+    } finally {
+      commitLines(
+          lines
+              .toString()
+              .replace("\"version\":1", "\"version\":2")
+              .replace("placed", "cancelled"));
+    }
+  }
+
+  @Test
+  void aLocalTimeFilterRefusesAZone() {
+    SchemaChanges.applyDdl(
+        admin,
+        """
+        CREATE MATERIALIZED VIEW hourly AS
+        SELECT date_trunc('hour', refund_time AT TIME ZONE 'Europe/Berlin') AS hour, COUNT(*) AS n
+        FROM refunds GROUP BY 1
+        """);
+    String path = "/?view=explore&rollup=hourly&filter.hour.gte=";
+    openAsAnalyst(path + "2026-03-06T13:00:00");
+    browser.waitUntilTextIs(ROWS, "2026-03-06T13:00:00 1");
+    for (String bound : List.of("2026-03-06T13:00:00Z", "2026-03-06")) {
+      browser.openUrl(admin.getUrl() + path + bound);
+      browser.waitUntilTextContains("#failure", "expected a local time without a zone");
+    }
   }
 
   @Test

@@ -1,0 +1,203 @@
+/**
+ * The orders behind one day of a seller, at the snapshot of the figure that was opened. A seller
+ * cannot read a view's definition, so the rows are summed and compared with that figure, and only
+ * what adds up is listed. All rows are read once, so paging outlasts the snapshot's retention.
+ */
+
+import { SchemaMismatchError } from "./answer-check.js";
+import { fetchPage } from "./api.js";
+import {
+  createMarketplaceQuery,
+  findOrderTime,
+  loadWithCatalog,
+  ORDER_VIEW,
+  REVENUE_VIEW,
+} from "./catalog.js";
+import { getElement, getElementOfType, renderTable, renderTableHead, setText } from "./dom.js";
+import { createMoneyFormatter, formatCount, formatDay, formatStoredValue } from "./format.js";
+import { addDays, checkDay, describeSeller, formatRoute, selectSeller } from "./route.js";
+import { getClaims } from "./session.js";
+import { RefusalError } from "./transport.js";
+
+/** @import { Row } from "./api.js" */
+/** @import { Catalog, Dimension } from "./catalog.js" */
+/** @import { Route } from "./route.js" */
+
+const PAGE_ROW_COUNT = 200;
+const CANCELLED_STATUS = "cancelled";
+
+/** @typedef {Awaited<ReturnType<typeof fetchOrders>>} DayOrders */
+
+/** @type {{ key: string, orders: DayOrders } | null} */
+let cached = null;
+
+/** @type {import("./app.js").View} */
+export const ordersView = {
+  sectionId: "orders-section",
+  refreshMillis: 3_000,
+
+  formatTitle: (route) => `Orders of seller ${describeSeller(route) ?? ""}`.trim(),
+
+  loadScreen: (route, signal) =>
+    loadWithCatalog(signal, async (catalog) => {
+      const { day, currency, snapshot } = route;
+      const lacksSeller = route.seller === null && getClaims().role !== "seller";
+      if (lacksSeller || day === null || currency === null || snapshot === null) {
+        return { redirect: { ...route, view: "seller" } };
+      }
+      checkDay("day", day);
+      if (!/^\d{1,15}$/.test(snapshot)) {
+        throw new Error(`The snapshot “${snapshot}” is not a snapshot id.`);
+      }
+      catalog.requireMarketplaceView(ORDER_VIEW);
+      const scope = { ...selectSeller(route), currency };
+      const key = JSON.stringify([scope, day, snapshot]);
+      if (cached?.key !== key) {
+        cached = { key, orders: await fetchOrders(catalog, scope, day, BigInt(snapshot), signal) };
+      }
+      const { orders } = cached;
+      const range = { from: day, to: day, dayCount: 1 };
+      return {
+        snapshot: orders.snapshot,
+        exportsByButtonId: {
+          "download-orders": {
+            view: ORDER_VIEW,
+            parameters: orders.parameters,
+            snapshot: orders.snapshot,
+            scope: { seller: describeSeller(route), currency, range },
+          },
+        },
+        render() {
+          setText("orders-title", `${formatDay(day)} · ${currency}`);
+          renderOrders(orders, route, createMoneyFormatter(currency));
+        },
+      };
+    }),
+};
+
+/**
+ * Returns the rows that add up to the day's figure, or throws.
+ * @param {Catalog} catalog
+ * @param {import("./api.js").QueryParameters} scope the seller and the currency
+ * @param {string} day
+ * @param {bigint} snapshotId
+ * @param {AbortSignal} signal
+ */
+async function fetchOrders(catalog, scope, day, snapshotId, signal) {
+  const time = /** @type {Dimension} */ (findOrderTime(catalog.findRollup(ORDER_VIEW)));
+  const suffix = time.type === "DATE" ? "" : "T00:00:00Z";
+  const parameters = {
+    ...scope,
+    [`${time.name}.gte`]: day + suffix,
+    [`${time.name}.lt`]: addDays(day, 1) + suffix,
+  };
+  const queries = [
+    createMarketplaceQuery(REVENUE_VIEW, { ...scope, day, group_by: "currency" }),
+    createMarketplaceQuery(ORDER_VIEW, parameters),
+  ];
+  const { snapshot, results } = await fetchPage(queries, { snapshotId }, signal).catch((error) => {
+    throw error instanceof RefusalError && error.status === 410
+      ? new Error(
+          `Snapshot ${formatCount(snapshotId)} has expired. Open the day again in “Seller”.`,
+        )
+      : error;
+  });
+  const [[total], allRows] = results;
+  if (total === undefined) {
+    throw new Error(`${REVENUE_VIEW} counts no order on ${formatDay(day)} at this snapshot.`);
+  }
+  const rows = [allRows, allRows.filter((row) => row.status !== CANCELLED_STATUS)].find(
+    (candidate) =>
+      BigInt(candidate.length) === total.order_count &&
+      sumColumn(candidate, "amount_cents") === total.gross_cents,
+  );
+  if (rows === undefined) {
+    throw new SchemaMismatchError(
+      `The orders of this day are not listed, because they do not add up to its figure: the view ${REVENUE_VIEW} counts other rows or amounts than the table ${ORDER_VIEW} has for that day. “Views” shows the table.`,
+      null,
+    );
+  }
+  const cancelledCount = allRows.length - rows.length;
+  const statuses = cancelledCount > 0 ? [...new Set(rows.map((row) => row.status))] : [];
+  return {
+    snapshot,
+    total,
+    rows,
+    timeColumn: time.name,
+    cancelledCount,
+    hasRefunds:
+      sumColumn(rows, "refund_cents") === total.refund_cents &&
+      total.gross_cents - total.refund_cents === total.net_cents,
+    parameters: {
+      ...parameters,
+      status: statuses.filter((status) => status !== null),
+      "status.is_null": statuses.includes(null) ? "true" : null,
+    },
+  };
+}
+
+/**
+ * Returns null unless every row has an integer in `column`.
+ * @param {Row[]} rows
+ * @param {"amount_cents" | "refund_cents"} column
+ */
+function sumColumn(rows, column) {
+  return rows.every((row) => typeof row[column] === "bigint")
+    ? rows.reduce((sum, row) => sum + row[column], 0n)
+    : null;
+}
+
+/**
+ * @param {DayOrders} orders
+ * @param {Route} route
+ * @param {(minorUnits: bigint) => string} formatMoney
+ */
+function renderOrders({ total, rows, timeColumn, cancelledCount, hasRefunds }, route, formatMoney) {
+  /**
+   * @param {bigint} grossCents
+   * @param {bigint} refundCents
+   */
+  const formatAmounts = (grossCents, refundCents) =>
+    (hasRefunds ? [grossCents, refundCents, grossCents - refundCents] : [grossCents]).map((cents) =>
+      formatMoney(cents),
+    );
+  const notes = [
+    cancelledCount > 0 ? `Cancelled, and not counted: ${formatCount(cancelledCount)}.` : "",
+    hasRefunds ? "" : "These rows add up to Orders and Gross. They do not give Refunded and Net.",
+  ];
+  setText("orders-note", notes.join(" ").trim());
+
+  const pageCount = Math.ceil(rows.length / PAGE_ROW_COUNT);
+  const pageNumber = Math.min(Math.max(Math.trunc(Number(route.page)) || 1, 1), pageCount);
+  const startIndex = (pageNumber - 1) * PAGE_ROW_COUNT;
+  const pageRows = rows.slice(startIndex, startIndex + PAGE_ROW_COUNT);
+  const amountNames = hasRefunds ? ["Gross", "Refunded", "Net"] : ["Gross"];
+  renderTableHead("order-table", ["Order", "Time (UTC)", ...amountNames]);
+  const cells = [
+    [
+      `Total of ${formatCount(total.order_count)}`,
+      "",
+      ...formatAmounts(total.gross_cents, total.refund_cents),
+    ],
+    ...pageRows.map((row) => [
+      formatStoredValue(row.order_id, false),
+      String(Reflect.get(row, timeColumn)).slice(11, 19),
+      ...formatAmounts(row.amount_cents, row.refund_cents),
+    ]),
+  ];
+  renderTable("order-table", cells, "");
+
+  getElement("order-pages").hidden = pageCount === 1;
+  setText(
+    "order-range",
+    `${formatCount(startIndex + 1)} to ${formatCount(startIndex + pageRows.length)} of ${formatCount(rows.length)}`,
+  );
+  for (const [id, target] of /** @type {const} */ ([
+    ["previous-orders", pageNumber - 1],
+    ["next-orders", pageNumber + 1],
+  ])) {
+    const link = getElementOfType(id, HTMLAnchorElement);
+    link.hidden = target < 1 || target > pageCount;
+    link.href = formatRoute({ ...route, page: String(target) });
+  }
+}
