@@ -204,9 +204,9 @@ class SparkTest {
     Result actual = Launcher.runToCompletion(command);
     Result expected = runCommand(minio, "verify", "--url", client.getUrl(), selection);
     assertThat(actual.exitCode()).as("%s", actual).isZero();
-    assertThat(actual.standardOutput().replaceFirst("[\\d.]+ s", ""))
+    assertThat(actual.standardOutput().replaceFirst("[\\d.]+ s.*", ""))
         .startsWith("OK: ")
-        .isEqualTo(expected.standardOutput().replaceFirst("[\\d.]+ s", ""));
+        .isEqualTo(expected.standardOutput().replaceFirst("[\\d.]+ s.*", ""));
   }
 
   private static Result runCommand(MinioProcess minio, String... arguments) {
