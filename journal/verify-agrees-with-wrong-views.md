@@ -12,7 +12,7 @@ Independent testers saw `verify` print and store OK after it had skipped a view,
 ## Fix
 
 `ViewAudit` binds each text again, under the present rules and over the named views of the snapshot. `ViewSelection` makes an omission of each view that is not ready, and of text that new DDL could not have.
-Outputs are named by position, so only a subquery in `FROM` still needs aliases to run as text. The log names each translated view, and the `OK` line counts them.
+Outputs are named by position, so only a subquery in `FROM` still needs aliases to run as text. A defect of the schema, such as an obsolete parent, is a difference. The log names each translated view, and the `OK` line counts them.
 Success is stored only if the snapshot has every present view. The total under `HAVING` regroups the rows that join a passing group.
 
 Test: `VerifyStoredViewTest` plants each wrong view on a real node; `RelationRecomputeTest.comparesTheTotalAverageOfTheGroupsThatPassHaving`.

@@ -1,5 +1,6 @@
 package io.snaproll.schema;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.snaproll.schema.Relation.Aggregate;
@@ -126,8 +127,9 @@ final class UnitLineage {
   /** A query combines the measures of several rows, so only a dimension may lose its unit. */
   private int resolveUnitColumn(ViewOutputs outputs, int optionIndex) {
     int unitIndex = optionIndex;
-    boolean hasMeasures = !outputs.measureIndexes().isEmpty();
-    for (int index : hasMeasures ? outputs.measureIndexes() : outputs.dimensionIndexes()) {
+    List<Integer> dimensions =
+        outputs.findAmounts().isEmpty() ? outputs.dimensionIndexes() : List.of();
+    for (int index : Iterables.concat(outputs.measureIndexes(), dimensions)) {
       Unit unit = outputUnits.get(index);
       if (unit == null || unit.isConstant()) {
         continue;
@@ -137,7 +139,7 @@ final class UnitLineage {
               .filter(dimension -> unit.values().contains(new Slot(dimension)))
               .findFirst();
       unitIndex = match.orElse(unitIndex);
-      if (match.isEmpty() && hasMeasures) {
+      if (match.isEmpty() && !dimensions.contains(index)) {
         addViolation(outputs.getField(index).name());
       }
     }

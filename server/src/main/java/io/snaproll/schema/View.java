@@ -278,6 +278,16 @@ public final class View {
     return timeDimensionIndex < 0 ? 1 : query.aggregation().bucketWidths().get(timeDimensionIndex);
   }
 
+  /**
+   * Returns the query parameter that compares a dimension for equality. A table's column may have
+   * the name of another parameter, and then has a suffix.
+   */
+  public String formatEqualityFilter(String dimensionName) {
+    return findRowKey() != null && ViewStatement.isQueryParameter(dimensionName)
+        ? dimensionName + ".eq"
+        : dimensionName;
+  }
+
   /** Returns the index of the dimension, or -1. */
   public int findDimensionIndex(String dimensionName) {
     return Column.findIndex(dimensions(), dimensionName);

@@ -44,9 +44,11 @@ public record ViewAudit(View view, List<String> warnings, List<String> violation
             List<String> violations =
                 new ArrayList<>(declaration.listViolations(declared.source().createTermCompiler()));
             int unitIndex = audited.getDeclaredColumns().unitDimensionIndex();
-            if (unitIndex >= 0 && view.unitDimensionIndex() < 0 && !view.measures().isEmpty()) {
+            if (unitIndex >= 0
+                && view.unitDimensionIndex() < 0
+                && view.measures().stream().anyMatch(Measure::hasUnit)) {
               violations.add(
-                  "its queries can add amounts of different units, because it has not inherited the"
+                  "its queries can add amounts of different units until REFRESH gives it the"
                       + " unit_column "
                       + view.dimensions().get(unitIndex).name());
             }

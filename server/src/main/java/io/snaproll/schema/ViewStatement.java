@@ -51,6 +51,11 @@ record ViewStatement(Header header, QuerySyntax query) {
     return index;
   }
 
+  /** Returns whether a query of some kind of view has a parameter of that name. */
+  static boolean isQueryParameter(String name) {
+    return QUERY_PARAMETERS.contains(name) || name.equals("measures") || name.equals("offset");
+  }
+
   /** Only a view with a plan takes the parameter {@code measures}. */
   static void validateNames(List<String> dimensionNames, List<String> allNames, boolean hasPlan) {
     for (String name : dimensionNames) {

@@ -39,14 +39,10 @@ record Parameter(
           .map(kind -> Ascii.toLowerCase(kind.name()))
           .collect(Collectors.toUnmodifiableSet());
 
-  /** A table's column may have the name of a parameter, and its equality then has a suffix. */
   static String formatFilterName(View view, String dimensionName, FilterOperator operator) {
-    if (operator != FilterOperator.EQUAL) {
-      return dimensionName + operator.suffix;
-    }
-    return view.findRowKey() != null && KIND_NAMES.contains(dimensionName)
-        ? dimensionName + ".eq"
-        : dimensionName;
+    return operator == FilterOperator.EQUAL
+        ? view.formatEqualityFilter(dimensionName)
+        : dimensionName + operator.suffix;
   }
 
   /**

@@ -39,10 +39,9 @@ final class AnswerParts {
     }
 
     /** The SQL has the value in hexadecimal because a literal cannot contain NUL. */
-    Part restrict(Column dimension, String suffix, String operator, String value) {
+    Part restrict(Column dimension, String parameter, String operator, String value) {
       return new Part(
-          "%s&%s%s=%s"
-              .formatted(filters, dimension.name(), suffix, URLEncoder.encode(value, UTF_8)),
+          "%s&%s=%s".formatted(filters, parameter, URLEncoder.encode(value, UTF_8)),
           "%s AND %s %s CAST(decode(unhex('%s')) AS %s)"
               .formatted(
                   condition,
@@ -54,6 +53,7 @@ final class AnswerParts {
   }
 
   private final DuckDb database;
+  private final View view;
   private final List<Column> dimensions;
   private final String groupQuery;
   private final long maxPartGroupCount;
@@ -69,6 +69,7 @@ final class AnswerParts {
       Exporter exporter,
       Path target) {
     this.database = database;
+    this.view = view;
     this.dimensions = dimensions;
     this.maxPartGroupCount = maxPartGroupCount;
     this.exporter = exporter;
@@ -101,12 +102,15 @@ final class AnswerParts {
       }
     }
     Column dimension = dimensions.get(dimensionIndex);
+    String name = dimension.name();
     Part remainder = part.restrictToNull(dimension, false);
     for (String boundary :
         listBoundaries(partQuery, dimension, Math.min(maxPartGroupCount, groupCount / 2))) {
-      downloadPart(remainder.restrict(dimension, ".lt", "<", boundary), dimensionIndex);
-      downloadPart(part.restrict(dimension, "", "=", boundary), dimensionIndex + 1);
-      remainder = part.restrict(dimension, ".gt", ">", boundary);
+      downloadPart(remainder.restrict(dimension, name + ".lt", "<", boundary), dimensionIndex);
+      downloadPart(
+          part.restrict(dimension, view.formatEqualityFilter(name), "=", boundary),
+          dimensionIndex + 1);
+      remainder = part.restrict(dimension, name + ".gt", ">", boundary);
     }
     downloadPart(remainder, dimensionIndex);
     downloadPart(part.restrictToNull(dimension, true), dimensionIndex + 1);

@@ -23,6 +23,7 @@ class ColumnUnitTest {
         currency TEXT, cents BIGINT NOT NULL, rate DECIMAL(4,2) NOT NULL) WITH (version_column = 'version');
       CREATE VIEW lines WITH (unit_column = 'currency') AS SELECT seller_id, id, product_id, currency, cents FROM entries;
       CREATE VIEW large_lines AS SELECT id, currency, cents FROM lines WHERE cents > 0;
+      CREATE VIEW line_counts AS SELECT currency, cents, COUNT(*) AS n FROM lines GROUP BY 1, 2;
       CREATE VIEW bare_lines AS SELECT id, cents FROM lines;
       CREATE VIEW prices WITH (unit_column = 'currency') AS SELECT currency, cents, COUNT(*) AS n FROM entries GROUP BY 1, 2;
       CREATE VIEW entry_fees WITH (unit_column = 'currency') AS
@@ -93,6 +94,7 @@ class ColumnUnitTest {
       textBlock =
           """
           SELECT currency, SUM(cents) AS x FROM large_lines GROUP BY 1 ; JPY|1000 USD|7
+          SELECT currency, SUM(cents) AS x FROM line_counts GROUP BY 1 ; JPY|1000 USD|7
           SELECT SUM(cents) AS x FROM lines WHERE currency = 'JPY' ; 1000
           SELECT MAX(id) AS x, MAX(product_id) AS y, COUNT(cents) AS z FROM lines ; 2|6|2
           SELECT SUM(usd_cents) AS x FROM totals ; 507

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.schema.ColumnType;
+import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.schema.ValueText;
 import io.snaproll.schema.View;
 import io.snaproll.tool.client.NodeClient.UnprocessableException;
@@ -107,6 +108,29 @@ final class AnswerPartsTest {
   @Test
   void failsIfASingleGroupIsRefused() {
     assertThatThrownBy(() -> compareAnswer(3, 45, 0)).isInstanceOf(UnprocessableException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"limit", "offset", "tag", "measures"})
+  void filtersCurrentRowsByAColumnWithTheNameOfAParameter(String name) throws Exception {
+    String ddl =
+        "CREATE TABLE r (\"%s\" INT PRIMARY KEY, v INT NOT NULL, day DATE NOT NULL) WITH"
+            + " (version_column = 'v', time_column = 'day', sort_columns = 'v')";
+    View rows = SchemaDefinition.capture(ddl.formatted(name)).compile().findView("r").orElseThrow();
+    List<String> parts = new ArrayList<>();
+    AnswerParts.Exporter exporter =
+        (filters, target) -> {
+          parts.add(filters);
+          Files.writeString(target, name + "\n");
+        };
+    try (DuckDb database = new DuckDb()) {
+      database.execute("CREATE TABLE _groups AS FROM range(2) AS ids(\"%s\")".formatted(name));
+      var dimensions = List.of(rows.dimensions().get(rows.findDimensionIndex(name)));
+      new AnswerParts(database, rows, dimensions, 1, exporter, directory.resolve("rows.csv"))
+          .downloadAnswer();
+    }
+
+    assertThat(parts).contains("&" + name + ".eq=1");
   }
 
   private Comparison compareAnswer(int dimensionCount, int maxPartGroupCount, int nodeRowLimit)
