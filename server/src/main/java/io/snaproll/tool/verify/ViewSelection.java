@@ -57,8 +57,11 @@ final class ViewSelection {
         lake.schema().namedViews().stream()
             .filter(view -> schema.namedViews().stream().noneMatch(old -> old.id() == view.id()))
             .toList();
-    laterViews.forEach(
-        view -> log.printf("%s: its present definition is later than the snapshot%n", view));
+    for (View view : laterViews) {
+      if (viewNames.isEmpty() && schema.findView(view.name()).isEmpty()) {
+        log.printf("%s: skipped, because it did not exist at snapshot %d%n", view, snapshotId);
+      }
+    }
     coversLatestSchema = laterViews.isEmpty();
   }
 

@@ -114,9 +114,12 @@ final class AnswerPartsTest {
   @CsvSource({"limit", "offset", "tag", "measures"})
   void filtersCurrentRowsByAColumnWithTheNameOfAParameter(String name) throws Exception {
     String ddl =
-        "CREATE TABLE r (\"%s\" INT PRIMARY KEY, v INT NOT NULL, day DATE NOT NULL) WITH"
-            + " (version_column = 'v', time_column = 'day', sort_columns = 'v')";
-    View rows = SchemaDefinition.capture(ddl.formatted(name)).compile().findView("r").orElseThrow();
+        """
+        CREATE TABLE r ("%s" INT PRIMARY KEY, v INT NOT NULL, day DATE NOT NULL)
+          WITH (version_column = 'v', time_column = 'day', sort_columns = 'v')
+        """
+            .formatted(name);
+    View rows = SchemaDefinition.capture(ddl).compile().findView("r").orElseThrow();
     List<String> parts = new ArrayList<>();
     AnswerParts.Exporter exporter =
         (filters, target) -> {
