@@ -2,6 +2,7 @@ package io.snaproll.merge;
 
 import com.google.common.math.LongMath;
 import io.snaproll.cluster.Peers;
+import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
 import java.util.ArrayDeque;
@@ -19,11 +20,14 @@ import org.jspecify.annotations.Nullable;
 public final class BackfillReserve {
   private static final long MIN_STEP_BYTES = 64L << 20;
 
-  /** See {@link BufferLimits}. */
-  private static final int HEAP_SHARE_DIVISOR = 8;
+  /** The open and the sealed overlays; see {@link BufferLimits}. */
+  private static final int HEAP_SHARE_DIVISOR = 16;
 
   /** The pending steps write about as much as those of this interval. */
   private static final long GROWTH_INTERVAL_MILLIS = 2_000;
+
+  /** These may commit before any of them has reached the disk. */
+  private static final int INITIAL_STEP_COUNT = 4;
 
   private static final long MEASUREMENT_INTERVAL_MILLIS = 50;
 
@@ -31,6 +35,7 @@ public final class BackfillReserve {
 
   private final LongSupplier freeBytes;
   private final long minReserveBytes;
+  private long initialStepBytes;
 
   /** Those of {@link #GROWTH_INTERVAL_MILLIS} during a backfill, and else only the last. */
   private final Deque<Measurement> measurements = new ArrayDeque<>();
@@ -53,6 +58,15 @@ public final class BackfillReserve {
     return null;
   }
 
+  /**
+   * Records the size of the node's key indexes, in a lake of {@code totalRowCount} events. A
+   * shortest step has a fixed number of rows, however long they are.
+   */
+  void recordIndexSize(long indexBytes, long totalRowCount) {
+    int stepCount = Math.max(INITIAL_STEP_COUNT, Backfill.computeStepCount(totalRowCount));
+    initialStepBytes = indexBytes / stepCount * INITIAL_STEP_COUNT;
+  }
+
   /** Returns the bytes that the disk lacks of the reserve, or 0. */
   long measureMissingBytes(long nowMillis, BooleanSupplier hasBackfill) {
     if (measurements.isEmpty()
@@ -64,6 +78,9 @@ public final class BackfillReserve {
     }
     long currentBytes = measurements.getLast().freeBytes();
     long growthBytes = Math.max(0, measurements.getFirst().freeBytes() - currentBytes);
-    return Math.max(0, LongMath.saturatedAdd(minReserveBytes, growthBytes) - currentBytes);
+    return Math.max(
+        0,
+        LongMath.saturatedAdd(minReserveBytes, Math.max(initialStepBytes, growthBytes))
+            - currentBytes);
   }
 }

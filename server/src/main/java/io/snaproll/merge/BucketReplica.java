@@ -236,6 +236,10 @@ final class BucketReplica {
     return missingBytes;
   }
 
+  long estimateIndexBytes() {
+    return index.estimateEntryBytes();
+  }
+
   /** Like {@link BucketMerger#readRow}; null during a merge, or if it would wait for the lake. */
   @Nullable List<@Nullable String> tryReadRow(int tableId, byte[] key) {
     if (merging || reading || hasUnfinishedMerge() || missingBytes > 0) {

@@ -119,7 +119,7 @@ public final class MergeService implements AutoCloseable {
 
   public void start() {
     log.addListener(trigger::fire);
-    environment.repeat(TICK_INTERVAL_MILLIS, executor, this::advance);
+    environment.repeat(TICK_INTERVAL_MILLIS, executor, this::tick);
   }
 
   /** Returns whether this node is a member and its assigned buckets lag by at most a second. */
@@ -239,6 +239,16 @@ public final class MergeService implements AutoCloseable {
     context
         .transport()
         .send(sender, new OperatorSizes.FoundOperatorSizes(request.requestId(), sizes));
+  }
+
+  private void tick() {
+    backfillReserve.recordIndexSize(
+        getCurrentKeyBuckets().listBuckets().stream()
+            .flatMap(bucket -> Stream.ofNullable(bucket.findReplica()))
+            .mapToLong(BucketReplica::estimateIndexBytes)
+            .sum(),
+        log.getState().getLatest().totalRowCount());
+    advance();
   }
 
   private void advance() {
