@@ -74,6 +74,7 @@ paths:
                 required: [name, columns, version_column]
                 properties:
                   name: { type: string }
+                  id: { type: integer, description: "Differs from that of a dropped table of the same name." }
                   version_column: { type: string }
                   columns:
                     type: array
@@ -87,7 +88,7 @@ paths:
                         nullable: { type: boolean }
                         primary_key: { type: boolean }
                         default_value: { type: [string, "null"], description: "The value of an event that omits the column, if it has a DEFAULT." }
-                        former_names: { type: array, items: { type: string }, description: "The names that RENAME COLUMN has replaced. Omitted if there is none." }
+                        former_names: { type: array, items: { type: string }, description: "The names that RENAME COLUMN has replaced." }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/tables/{table}/rows:

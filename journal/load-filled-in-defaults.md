@@ -15,4 +15,4 @@ Found by an independent tester, in four forms. All exited with 0.
 
 **Tests.** `AbsentValuesTest`, `IngestPathsTest`.
 
-**Cost.** See the design's file. `GET /v1/tables/TABLE` has a new field, `former_names`.
+**Cost.** See the design's file. `GET /v1/tables/TABLE` has a new field, `former_names`. At first `load` required it, and so refused every node of release 4, as another tester found (`FileLoaderTest`).

@@ -1,6 +1,5 @@
 package io.snaproll.schema;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.base.Ascii;
@@ -11,8 +10,17 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What a writer needs to know about a table in order to convert values for it. */
-public record TableDescription(String name, List<Field> columns, String versionColumn) {
+/**
+ * What a writer needs to know about a table in order to convert values for it.
+ *
+ * @param id tells it from a dropped table of its name; null from a node of an earlier release
+ */
+public record TableDescription(
+    String name, List<Field> columns, String versionColumn, @Nullable Integer id) {
+  public TableDescription(String name, List<Field> columns, String versionColumn) {
+    this(name, columns, versionColumn, null);
+  }
+
   /**
    * One column.
    *
@@ -27,8 +35,7 @@ public record TableDescription(String name, List<Field> columns, String versionC
       boolean nullable,
       boolean primaryKey,
       @Nullable String defaultValue,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-          List<String> formerNames) {
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> formerNames) {
     public Field(
         String name, ColumnType.Kind type, int scale, boolean nullable, boolean primaryKey) {
       this(name, type, scale, nullable, primaryKey, null, List.of());
@@ -42,7 +49,8 @@ public record TableDescription(String name, List<Field> columns, String versionC
     return new TableDescription(
         table.name(),
         table.listVisibleColumnIndexes().stream().map(i -> describeColumn(table, i)).toList(),
-        table.columns().get(table.versionColumnIndex()).name());
+        table.columns().get(table.versionColumnIndex()).name(),
+        table.id());
   }
 
   public static Field describeColumn(Table table, int columnIndex) {

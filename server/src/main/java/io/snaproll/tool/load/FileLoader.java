@@ -1,6 +1,7 @@
 package io.snaproll.tool.load;
 
 import com.google.common.net.UrlEscapers;
+import io.snaproll.common.Json;
 import io.snaproll.ingest.load.ConflictPolicy;
 import io.snaproll.ingest.load.LoadCounts;
 import io.snaproll.schema.TableDescription;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Sends every row of some files to a table, in order. It remembers nothing between runs: the node
@@ -37,7 +39,7 @@ public final class FileLoader {
 
   public void loadFiles(List<SourceFile> files, LoadOptions options)
       throws IOException, InterruptedException {
-    TableDescription table = client.callJson("GET", tablePath, Map.of(), TableDescription.class);
+    TableDescription table = fetchTable();
     ChunkSender sender = new ChunkSender(client, tablePath, policy, this::recordCommit);
     try (ChunkSequence chunks = new ChunkSequence(table, files, options)) {
       for (Chunk chunk = readChunk(chunks, sender);
@@ -47,6 +49,21 @@ public final class FileLoader {
       }
     }
     sender.awaitAll();
+    Integer finalId = fetchTable().id();
+    if (table.id() != null && finalId != null && !finalId.equals(table.id())) {
+      throw new IOException(
+          "table %s was dropped and created again during the load, and may lack earlier rows; load the files again"
+              .formatted(table.name()));
+    }
+  }
+
+  /** A node of an earlier release omits some fields. */
+  private TableDescription fetchTable() throws IOException, InterruptedException {
+    JsonNode reply = client.callJson("GET", tablePath, Map.of(), JsonNode.class);
+    if (!reply.has("version_column") || !reply.has("columns")) {
+      throw new IOException("GET %s%s is not a snaproll reply".formatted(client, tablePath));
+    }
+    return Json.MAPPER.treeToValue(reply, TableDescription.class);
   }
 
   /** Reports an error only after the earlier chunks, which may have an earlier one. */
