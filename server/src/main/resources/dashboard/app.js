@@ -8,7 +8,7 @@ import { SchemaMismatchError } from "./answer-check.js";
 import { detectLakeChange, LakeChangeError } from "./api.js";
 import { getElement, getElementOfType, setText } from "./dom.js";
 import { listenToDownloads } from "./download.js";
-import { listenToExploreControls } from "./explore-controls.js";
+import { listenToExploreControls, renderExploreControls } from "./explore-controls.js";
 import { exploreView } from "./explore-view.js";
 import { financeView } from "./finance-view.js";
 import { formatCount } from "./format.js";
@@ -158,7 +158,9 @@ function renderLoadingRoute(route) {
   document.title = `${view.formatTitle(route)} · snaproll`;
   getElement("sign-out").hidden = getToken() === null;
   renderPickers(route);
-  if (route.view !== "explore") {
+  if (route.view === "explore") {
+    renderExploreControls(route);
+  } else {
     getElement("explore-controls").hidden = true;
   }
   for (const section of document.querySelectorAll("section")) {

@@ -13,6 +13,9 @@ import { formatRoute, readRoute } from "./route.js";
 
 /** @import { Dimension, Rollup } from "./catalog.js" */
 
+/** @type {Rollup[]} */
+let renderedRollups = [];
+
 /**
  * @param {(url: string) => void} navigate
  * @param {AbortSignal} signal removes the listeners
@@ -57,11 +60,12 @@ export function listenToExploreControls(navigate, signal) {
 }
 
 /**
- * @param {Rollup[]} rollups
- * @param {Rollup | undefined} rollup the chosen one, if it exists
  * @param {import("./route.js").Route} route
+ * @param {Rollup[]} rollups by default the last ones, so that a loading route has its own values
  */
-export function renderExploreControls(rollups, rollup, route) {
+export function renderExploreControls(route, rollups = renderedRollups) {
+  renderedRollups = rollups;
+  const rollup = rollups.find(({ name }) => name === route.rollup);
   const form = getElement("explore-controls");
   form.hidden = rollups.length === 0;
   renderOptions(

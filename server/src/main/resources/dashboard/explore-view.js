@@ -31,7 +31,7 @@ export const exploreView = {
         return { redirect: { ...route, rollup: rollups[0].name } };
       }
       const rollup = rollups.find(({ name }) => name === route.rollup);
-      renderExploreControls(rollups, rollup, route);
+      renderExploreControls(route, rollups);
       if (!rollup) {
         throw new SchemaMismatchError(describeMissingRollup(route.rollup), null);
       }

@@ -155,11 +155,10 @@ function renderTotals({ results, columnNames, refundFailure }, tag) {
       ? [{ label: "Refunds paid", isAsStored: false, formatCell: () => "–" }]
       : listColumns(results[1], columnNames[1], REFUND_LABELS, "Refunds paid: ")),
   ];
-  const hasStoredColumns = columns.some((column) => column.isAsStored);
+  const storedLabels = columns.filter((column) => column.isAsStored).map(({ label }) => label);
+  const hasStoredColumns = storedLabels.length > 0;
   const notes = [
-    hasStoredColumns
-      ? "The views' measures are not the usual ones. Those under their own names are as the view stores them."
-      : "",
+    hasStoredColumns ? `Shown as stored, not as amounts of money: ${storedLabels.join(", ")}.` : "",
     refundFailure ? `Refunds paid are not shown. ${describeFailure(refundFailure, tag)}` : "",
   ];
   setText("finance-column-note", notes.join(" ").trim());

@@ -4,7 +4,6 @@
  * what adds up is listed. All rows are read once, so paging outlasts the snapshot's retention.
  */
 
-import { SchemaMismatchError } from "./answer-check.js";
 import { fetchPage } from "./api.js";
 import {
   createMarketplaceQuery,
@@ -26,9 +25,9 @@ import { RefusalError } from "./transport.js";
 const PAGE_ROW_COUNT = 200;
 const CANCELLED_STATUS = "cancelled";
 
-/** @typedef {Awaited<ReturnType<typeof fetchOrders>>} DayOrders */
+/** @typedef {Exclude<Awaited<ReturnType<typeof fetchOrders>>, Error>} DayOrders */
 
-/** @type {{ key: string, orders: DayOrders } | null} */
+/** @type {{ key: string, orders: DayOrders | Error } | null} */
 let cached = null;
 
 /** @type {import("./app.js").View} */
@@ -56,6 +55,9 @@ export const ordersView = {
         cached = { key, orders: await fetchOrders(catalog, scope, day, BigInt(snapshot), signal) };
       }
       const { orders } = cached;
+      if (orders instanceof Error) {
+        throw orders;
+      }
       const range = { from: day, to: day, dayCount: 1 };
       return {
         snapshot: orders.snapshot,
@@ -76,7 +78,7 @@ export const ordersView = {
 };
 
 /**
- * Returns the rows that add up to the day's figure, or throws.
+ * Returns the rows that add up to the day's figure, or an error that no retry can change.
  * @param {Catalog} catalog
  * @param {import("./api.js").QueryParameters} scope the seller and the currency
  * @param {string} day
@@ -104,7 +106,7 @@ async function fetchOrders(catalog, scope, day, snapshotId, signal) {
   });
   const [[total], allRows] = results;
   if (total === undefined) {
-    throw new Error(`${REVENUE_VIEW} counts no order on ${formatDay(day)} at this snapshot.`);
+    return new Error(`${REVENUE_VIEW} counts no order on ${formatDay(day)} at this snapshot.`);
   }
   const rows = [allRows, allRows.filter((row) => row.status !== CANCELLED_STATUS)].find(
     (candidate) =>
@@ -112,9 +114,8 @@ async function fetchOrders(catalog, scope, day, snapshotId, signal) {
       sumColumn(candidate, "amount_cents") === total.gross_cents,
   );
   if (rows === undefined) {
-    throw new SchemaMismatchError(
+    return new Error(
       `The orders of this day are not listed, because they do not add up to its figure: the view ${REVENUE_VIEW} counts other rows or amounts than the table ${ORDER_VIEW} has for that day. “Views” shows the table.`,
-      null,
     );
   }
   const cancelledCount = allRows.length - rows.length;

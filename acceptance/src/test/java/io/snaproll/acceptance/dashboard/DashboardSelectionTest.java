@@ -201,6 +201,24 @@ class DashboardSelectionTest {
   }
 
   @Test
+  void theExplorersFormHasTheValuesOfARouteThatIsStillLoading() {
+    browser.openUrl(
+        proxy.getUrl() + "/?view=explore&rollup=seller_daily_revenue&filter.currency=EUR");
+    browser.waitUntilTextContains("#explore-table", "240");
+    browser.findElement("[data-name='seller_id']").sendKeys("x", Keys.ENTER);
+    browser.waitUntilTextContains("#failure", "“x” is not valid");
+    proxy.pauseResponses();
+
+    browser.goBack();
+    browser.waitUntilTextIs("#freshness-label", "Loading");
+    browser.selectOption("group", "seller_id");
+
+    assertThat(browser.getUrl()).contains("group=seller_id").doesNotContain("filter.seller_id");
+    proxy.resumeResponses();
+    browser.waitUntilTextIs("#explore-table tbody", "44 1 240 0 240");
+  }
+
+  @Test
   void labelsTheAxisWithoutRounding() {
     assertThat(readAxisLabels("JPY"))
         .isEqualTo(List.of("¥0", "¥500K", "¥1M", "¥1.5M", "¥2M", "¥2.5M"));
