@@ -17,7 +17,7 @@ const MAX_AGE_MILLIS = 15_000;
  * The columns that the marketplace pages read. A view that lacks one is not used.
  * @type {Record<string, { dimensions: string[], measures: string[] }>}
  */
-export const MARKETPLACE_COLUMNS = {
+const MARKETPLACE_COLUMNS = {
   [REVENUE_VIEW]: {
     dimensions: ["seller_id", "day", "currency"],
     measures: ["order_count", "gross_cents", "refund_cents", "net_cents"],
@@ -141,6 +141,7 @@ export function describeMissingView(name) {
 }
 
 /**
+ * Selects only the measures that the pages read, since another may have no value for their groups.
  * @param {string} view a view of the marketplace schemas
  * @param {import("./api.js").QueryParameters & { group_by?: string }} parameters
  * @returns {Query}
@@ -152,7 +153,11 @@ export function createMarketplaceQuery(view, parameters) {
   for (const name of parameters.group_by?.split(",") ?? dimensions) {
     expectedColumns.set(name, DIMENSION_KINDS[name] ?? "any value");
   }
-  return { view, parameters, expectedColumns };
+  return {
+    view,
+    parameters: { ...parameters, measures: measures.join(",") || null },
+    expectedColumns,
+  };
 }
 
 /** @type {Catalog | null} */

@@ -19,7 +19,7 @@ import { createMoneyFormatter, formatCount } from "./format.js";
  * @property {(row: Row, formatMoney: (minorUnits: bigint) => string) => string[]} formatRow
  */
 
-const TOP_SALES = { measures: "unit_count,sales_cents", order_by: "-sales_cents", limit: "10" };
+const TOP_SALES = { order_by: "-sales_cents", limit: "10" };
 
 /** @type {Card[]} */
 const CARDS = [
@@ -38,7 +38,7 @@ const CARDS = [
     id: "buyer",
     page: "seller",
     view: "seller_daily_buyers",
-    parameters: { currency: null, group_by: "seller_id", measures: "buyer_count", limit: "10" },
+    parameters: { currency: null, group_by: "seller_id", limit: "10" },
     formatRow: (row) => [`Seller ${row.seller_id}`, formatCount(row.buyer_count)],
   },
   {
@@ -47,7 +47,6 @@ const CARDS = [
     view: "region_daily_revenue",
     parameters: {
       group_by: "region",
-      measures: "order_count,net_cents",
       order_by: "-net_cents",
       limit: "10",
     },

@@ -36,6 +36,10 @@ const REVENUE_LABELS = new Map([
   ["net_cents", "Net"],
 ]);
 const REFUND_LABELS = new Map([["refund_cents", "Refunds paid"]]);
+const LABELS_BY_VIEW = new Map([
+  [REVENUE_VIEW, REVENUE_LABELS],
+  [REFUND_VIEW, REFUND_LABELS],
+]);
 
 /** @type {import("./app.js").View} */
 export const financeView = {
@@ -96,26 +100,38 @@ export const financeView = {
 };
 
 /**
- * Reads both views at one snapshot, or only the revenue if the refunds cannot be read.
+ * Reads both views at one snapshot, or only the revenue if the refunds cannot be read. A view that
+ * refuses the labelled measures is read with all its own.
  * @param {QueryParameters} filter
  * @param {string | null} tag
  * @param {AbortSignal} signal
  */
 async function fetchTotals(filter, tag, signal) {
   /** @type {import("./answer-check.js").Query[]} */
-  const queries = [REVENUE_VIEW, REFUND_VIEW].map((view) => ({
+  const queries = [...LABELS_BY_VIEW].map(([view, labels]) => ({
     view,
-    parameters: { ...filter, group_by: "currency" },
+    parameters: { ...filter, group_by: "currency", measures: [...labels.keys()].join(",") },
     expectedColumns: new Map([["currency", "text"]]),
   }));
   const fixed = tag === null ? null : { tag };
-  try {
-    return { ...(await fetchPage(queries, fixed, signal, false)), refundFailure: null };
-  } catch (error) {
-    const mayConcernRefunds =
-      error instanceof RefusalError && (error.lacksView || error.view === REFUND_VIEW);
-    const refundFailure = mayConcernRefunds ? error : recoverFromInvalidQuery(error);
-    return { ...(await fetchPage(queries.slice(0, 1), fixed, signal, false)), refundFailure };
+  /** @type {Error | null} */
+  let refundFailure = null;
+  for (;;) {
+    try {
+      return { ...(await fetchPage(queries, fixed, signal, false)), refundFailure };
+    } catch (error) {
+      const refusal = error instanceof RefusalError ? error : null;
+      const invalidQuery = refusal?.status === 400 ? queries[refusal.queryIndex] : undefined;
+      if (invalidQuery?.parameters.measures) {
+        invalidQuery.parameters.measures = null;
+      } else if (refundFailure === null) {
+        const mayConcernRefunds = refusal?.lacksView || refusal?.view === REFUND_VIEW;
+        refundFailure = mayConcernRefunds ? refusal : recoverFromInvalidQuery(error);
+        queries.pop();
+      } else {
+        throw error;
+      }
+    }
   }
 }
 

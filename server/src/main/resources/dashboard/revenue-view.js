@@ -112,7 +112,10 @@ async function loadRevenue(catalog, route, signal) {
   }
   const { currency } = route;
   const isEmpty = currency === null || lacksSeller || !currencies.includes(currency);
-  const parameters = { ...filter, group_by: "day,currency" };
+  const { parameters } = createMarketplaceQuery(REVENUE_VIEW, {
+    ...filter,
+    group_by: "day,currency",
+  });
   const seller = describeSeller(route);
   const csvExport = {
     view: REVENUE_VIEW,

@@ -15,6 +15,7 @@ export class RefusalError extends Error {
     super(describeRefusal(status, detail.replace(/^queries\[\d+\]: /, "")));
     this.status = status;
     this.detail = detail;
+    this.queryIndex = Number(/^queries\[(\d+)\]: /.exec(detail)?.[1] ?? -1);
     this.view = /\bview=(\w+)/.exec(detail)?.[1] ?? null;
     // Without the lake, a node cannot confirm that the view is missing.
     this.lacksView =

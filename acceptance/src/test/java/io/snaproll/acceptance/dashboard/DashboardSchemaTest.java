@@ -142,6 +142,17 @@ class DashboardSchemaTest {
   }
 
   @Test
+  void aMeasureWithoutAValueForThePagesGroupsIsNotRead() throws IOException {
+    replaceView(
+        REVENUE, "AS net_cents", "AS net_cents, MAX(amount_cents) - MIN(amount_cents) AS spread");
+
+    openAsAnalyst(SELLER_PATH);
+    browser.waitUntilTextIs("#net", "$35.00");
+    browser.openUrl(admin.getUrl() + FINANCE_PATH);
+    browser.waitUntilTextIs(FINANCE_ROWS, USUAL_TOTALS);
+  }
+
+  @Test
   void financeHasTheColumnsOfItsSnapshot() throws IOException {
     createTag("usual");
     openAsAnalyst(FINANCE_PATH);
