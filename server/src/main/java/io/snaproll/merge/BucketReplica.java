@@ -424,8 +424,10 @@ final class BucketReplica {
         && !checkpointing
         && nowMillis >= nextCheckpointMillis) {
       nextCheckpointMillis = computeNextMillis(context.checkpointIntervalMillis(), 0);
-      // Without events no flush repeats a compaction that lacked free space.
-      startLargeCompaction();
+      // Without events, no flush repeats a removal of a view's entries that lacked free space.
+      if (context.lake().schema().version() > 0) {
+        startLargeCompaction();
+      }
       List<Member> owners = context.bucketOwners().listHealthyOwners(bucketId);
       // The first checkpoint of a new bucket uploads every run.
       boolean awaitsDownload =
