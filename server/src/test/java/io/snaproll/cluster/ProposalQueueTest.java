@@ -21,23 +21,59 @@ final class ProposalQueueTest {
   void delaysOnlyTheReservedTableUntilItsOwnerCommits() {
     addCommit(1, 0);
     addConditionalCommit(2, 100, LATEST_ID - 1);
+    assertThat(takeIds(0)).containsExactly(1L);
     addCommit(3, 0);
     addCommit(4, 1);
     addConditionalCommit(5, 200, LATEST_ID);
-    assertThat(takeIds(0)).containsExactly(1L, 4L);
+    assertThat(takeIds(0)).containsExactly(4L);
     assertThat(takeIds(1)).isEmpty();
 
     addConditionalCommit(6, 100, LATEST_ID);
-    assertThat(takeIds(2)).containsExactly(6L);
-    assertThat(takeIds(3)).containsExactly(3L);
-    assertThat(takeIds(4)).containsExactly(5L);
+    assertThat(takeIds(2)).containsExactly(6L, 3L);
+    assertThat(takeIds(3)).containsExactly(5L);
+  }
+
+  @Test
+  void delaysACommitForOneReservationAtMost() {
+    addConditionalCommit(1, 100, LATEST_ID - 1);
+    assertThat(takeIds(0)).isEmpty();
+    addCommit(2, 0);
+    addConditionalCommit(3, 100, LATEST_ID);
+    addConditionalCommit(4, 200, LATEST_ID - 1);
+
+    assertThat(takeIds(1)).containsExactly(3L, 2L);
+  }
+
+  @Test
+  void delaysCommitsThatNeedAnEntryEachForOneReservationAtMost() {
+    addConditionalCommit(1, 100, LATEST_ID - 1);
+    assertThat(takeIds(0)).isEmpty();
+    addCommit(2, 0);
+    addCommit(3, 0);
+    addConditionalCommit(4, 100, LATEST_ID);
+    addConditionalCommit(5, 200, LATEST_ID - 1);
+
+    for (long expectedId : List.of(4L, 2L, 3L)) {
+      assertThat(queue.takeProposals(0, 1)).extracting(Proposal::id).containsExactly(expectedId);
+    }
+  }
+
+  @Test
+  void reservesNothingForTheResendOfACommittedProposal() {
+    addConditionalCommit(1, 100, LATEST_ID);
+    assertThat(takeIds(0)).containsExactly(1L);
+    addConditionalCommit(1, 100, LATEST_ID - 1);
+    assertThat(takeIds(1)).isEmpty();
+
+    addCommit(2, 0);
+    assertThat(takeIds(2)).containsExactly(2L);
   }
 
   @Test
   void releasesTheTableOfASilentOwner() {
     addConditionalCommit(1, 100, LATEST_ID - 1);
-    addCommit(2, 0);
     assertThat(takeIds(0)).isEmpty();
+    addCommit(2, 0);
     addConditionalCommit(3, 100, LATEST_ID - 1);
     assertThat(takeIds(RESERVATION_MILLIS - 1)).isEmpty();
     assertThat(takeIds(RESERVATION_MILLIS)).containsExactly(2L);
