@@ -26,7 +26,7 @@ The files of its own earlier chunks are known to have other keys, and are not re
 
 A chunk that writes nothing has only the condition on the schema, so a rerun delays no writer.
 
-A leader of release 4 ignores the new message type. A node refuses compared loads with 503 while such a leader is in office, and `load` retries for a minute.
+A leader of release 4 ignores the new message type. So an upgraded node [takes the leadership](load-refused-under-earlier-leader.md) at its first compared load.
 
 ## Cost
 
@@ -40,4 +40,14 @@ Three nodes on a local directory, 1,600,000 rows, release 4 and this change alte
 | Those writers' median, ms | 99, 87, 72 | 106, 67, 64 |
 | Their 99th percentile, ms | 223, 278, 174 | 278, 162, 178 |
 
-A slow store, and a stream at the peak rate, were not measured. There a chunk decodes every event that the table receives during its comparison.
+With 15 to 70 ms for each operation of the store, 800,000 rows, writers of about 23,000 events/s, and a load of 90 to 210:
+
+| | release 4 | conditional commits |
+| --- | --- | --- |
+| One load, s | 9.7, 7.2, 6.7 | 8.6, 6.8, 6.4 |
+| Four loads of one table, s | 11.6, 6.9, 5.7 | 10.4, 7.9, 7.6 |
+| One load beside the writers, s | 10.8, 8.2, 7.7 | 18.2, 16.4, 16.9 |
+| The writers' median, ms | 289, 251, 237 | 274, 250, 254 |
+
+So on such a store a load beside a stream takes twice as long. The commits of parallel loads of one table are serial: eight loads of small files took 37 s instead of 20 on a slow MinIO.
+A stream at the peak rate was not measured. A chunk decodes every event that its table receives during its comparison.

@@ -158,9 +158,13 @@ final class FailoverMonitor {
     return peers.isLive(member) || reachability.isBridged(member);
   }
 
-  /** Such a leader can never be reached, and stops at the first entry of this release. */
+  /**
+   * A leader below the supported levels can never be reached, and stops at the first entry of this
+   * release. One of release 4 is replaced only once this node has a compared load to commit.
+   */
   private boolean hasLeaderOfEarlierRelease() {
-    return follower.getState().getRules().featureLevel() < FeatureLevelRange.SUPPORTED.min();
+    return follower.getState().getRules().featureLevel() < FeatureLevelRange.SUPPORTED.min()
+        || (proposer.needsLaterLeader() && !isDrained(self));
   }
 
   private boolean shouldClaimLeadership(@Nullable Member leader) {

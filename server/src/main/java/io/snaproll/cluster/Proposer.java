@@ -67,6 +67,7 @@ public final class Proposer {
   private final Executor logExecutor;
   private final Map<Long, Pending> pendingById = new LinkedHashMap<>();
   private @Nullable Member knownLeader;
+  private @Nullable Member earlierLeader;
 
   Proposer(
       Environment environment,
@@ -138,16 +139,12 @@ public final class Proposer {
    */
   public void proposeConditionally(
       long baseSnapshotId, Command command, Precondition precondition, Consumer<Outcome> callback) {
-    Member leader = follower.getState().getLeader();
-    if (leader != null && leader.featureLevels().max() < FeatureLevel.RELEASE_5) {
-      String detail =
-          "the leader %s runs an earlier release, which cannot commit a compared load; upgrade it"
-              .formatted(leader.nodeId());
-      logExecutor.execute(
-          () -> callback.accept(new Outcome.Refused(ErrorCode.UNAVAILABLE, detail)));
-    } else {
-      submit(baseSnapshotId, command, precondition, 0, callback);
-    }
+    submit(baseSnapshotId, command, precondition, 0, callback);
+  }
+
+  /** Returns whether the leader runs release 4, which cannot take a conditional proposal. */
+  boolean needsLaterLeader() {
+    return earlierLeader != null && earlierLeader.equals(follower.getState().getLeader());
   }
 
   private void submit(
@@ -203,7 +200,11 @@ public final class Proposer {
 
   private void send(Pending pending) {
     Member leader = follower.getState().getLeader();
-    if (leader != null) {
+    if (leader != null
+        && pending.precondition() != null
+        && leader.featureLevels().max() < FeatureLevel.RELEASE_5) {
+      earlierLeader = leader;
+    } else if (leader != null) {
       Propose request =
           new Propose(
               pending.proposal(), follower.getState().getLatest().id(), pending.intervalMillis());
