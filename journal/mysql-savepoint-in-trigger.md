@@ -8,5 +8,6 @@
 
 **Fix.** `StoredPrograms` refuses a function or a trigger with that statement, also in a procedure that it calls, as it does one with a temporary table: before each copy and verification, and when the binlog shows its creation.
 A source that was already streaming beside such a trigger stops at its next copy.
+The first version looked only for the two words, and a second tester stopped every source with an error message that had them. It now looks for the whole statement.
 
 **Test.** `MySqlTriggerTest.stopsAtATriggerThatRollsBackToASavepoint`.

@@ -99,6 +99,20 @@ final class MySqlTriggerTest {
   }
 
   @Test
+  void continuesBesideATriggerWhoseMessageMentionsARollback() {
+    followTable("");
+    executeSql(
+        "CREATE TRIGGER @_trigger BEFORE DELETE ON @ FOR EACH ROW BEGIN -- no rollback to an old"
+            + " cart\n"
+            + " SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = 'cannot rollback to draft'; END");
+
+    cluster.resync(name);
+
+    executeSql("UPDATE @ SET cents = 7");
+    waitUntilEqual();
+  }
+
+  @Test
   void resyncKeepsTheValuesOfAnAddedColumnThatTheDatabaseRenamed() {
     followTable("");
     Optional<List<String>> expected = Optional.of(List.of("1,3", "2,4"));

@@ -40,8 +40,13 @@ final class StoredPrograms {
   private static final String NAME = "(`(?:[^`]|``)++`|\"(?:[^\"]|\"\")++\"|[\\w$\\P{ASCII}]++)";
   private static final Pattern TEMPORARY_PATTERN =
       Pattern.compile("(?is)TEMPORARY" + SEPARATOR + "TABLE");
+
+  /** A whole statement, since the words alone are common in messages. */
   private static final Pattern ROLLBACK_PATTERN =
-      Pattern.compile("(?is)\\bROLLBACK\\b%1$s(?:WORK\\b%1$s)?TO\\b".formatted(SEPARATOR));
+      Pattern.compile(
+          "(?is)\\bROLLBACK\\b%1$s(?:WORK\\b%1$s)?TO\\b%1$s(?:SAVEPOINT\\b%1$s)?%2$s%1$s(?:;|\\*/|$)"
+              .formatted(SEPARATOR, NAME));
+
   private static final Pattern CALL_PATTERN =
       Pattern.compile("(?is)\\bCALL\\b(?=%1$s(?:%2$s%1$s\\.%1$s)?%2$s)".formatted(SEPARATOR, NAME));
   private static final Set<String> CALLER_KEYWORDS = Set.of("FUNCTION", "TRIGGER");
