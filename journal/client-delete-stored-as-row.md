@@ -7,5 +7,6 @@
 **Cause.** Jackson's snake case drops a leading underscore.
 
 **Fix.** The client keeps these two names. Other names are translated as before, so a private field `_amount` still fills `amount`.
+A second tester found that a class with a private `_deleted` and its generated getter still lost the field, so fields of these names are now always sent.
 
 **Test.** `ColumnNamesTest`.

@@ -25,6 +25,16 @@ class ColumnNamesTest {
 
   record Deletion(String _table, long id, long version, boolean _deleted) {}
 
+  static final class DeletionBean {
+    public final long id = 2;
+    public final long version = 2;
+    private final boolean _deleted = true;
+
+    public boolean is_deleted() {
+      return _deleted;
+    }
+  }
+
   @Test
   void filtersAndDeletesSelectTheirRows(@TempDir Path directory) throws IOException {
     Path schemaFile = Files.writeString(directory.resolve("schema.sql"), DDL);
@@ -40,6 +50,8 @@ class ColumnNamesTest {
 
       client.writeTables(List.of(new Deletion("cards", 1, 2, true)), "delete");
       assertThat(listIds(client, Query.from("cards"))).containsExactly(2L);
+      client.write("cards", List.of(new DeletionBean()));
+      assertThat(listIds(client, Query.from("cards"))).isEmpty();
     }
   }
 
