@@ -26,7 +26,7 @@ import software.amazon.awssdk.retries.api.TokenAcquisitionFailedException;
  * quota would neither hold back first attempts nor see {@link S3DirectRequests}. Thread-safe.
  */
 final class S3Attempts {
-  /** The status of an attempt that got no complete response. */
+  /** The status of an attempt that got no complete response, or none from the bucket. */
   static final int NO_RESPONSE = 0;
 
   static final int LIVE_FAILURES_PER_SECOND = 10;
@@ -104,7 +104,7 @@ final class S3Attempts {
       status = 200;
       return result;
     } catch (SdkServiceException e) {
-      status = e.statusCode();
+      status = e.statusCode() == 404 && !S3Errors.namesMissingKey(e) ? NO_RESPONSE : e.statusCode();
       throw e;
     } finally {
       attempt.recordStatus(status);

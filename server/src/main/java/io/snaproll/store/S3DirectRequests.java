@@ -203,7 +203,8 @@ final class S3DirectRequests {
       status = response.headers().statusCode();
       return response;
     } catch (UnexpectedStatusException e) {
-      status = e.status;
+      // A missing key is no exception here.
+      status = e.status == 404 ? S3Attempts.NO_RESPONSE : e.status;
       throw e;
     } finally {
       attempt.recordStatus(status);

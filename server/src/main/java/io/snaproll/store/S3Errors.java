@@ -3,6 +3,7 @@ package io.snaproll.store;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
+import software.amazon.awssdk.core.SdkBytes;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Turns the SDK's unchecked exceptions into IOExceptions of one line that name the remedy. */
@@ -14,6 +15,13 @@ final class S3Errors {
   static boolean hasCode(@Nullable Throwable failure, String errorCode) {
     return failure instanceof S3Exception response
         && errorCode.equals(response.awsErrorDetails().errorCode());
+  }
+
+  /** The SDK gives every 404 to a HEAD this code, although only a body can name the key. */
+  static boolean namesMissingKey(RuntimeException failure) {
+    SdkBytes body =
+        failure instanceof S3Exception response ? response.awsErrorDetails().rawResponse() : null;
+    return hasCode(failure, "NoSuchKey") && body != null && body.asByteArrayUnsafe().length > 0;
   }
 
   /** Returns whether a read failed because its range starts at or after the object's end. */

@@ -102,7 +102,7 @@ class S3StoreFaultTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"503, SlowDown", "400, ExpiredToken", "403, AccessDenied"})
+  @CsvSource({"503, SlowDown", "400, ExpiredToken", "403, AccessDenied", "404, NoSuchBucket"})
   void callersThatRepeatRefusedOperationsStayWithinTheBudget(int status, String errorCode)
       throws IOException {
     BoundStore bound = bindStore();
