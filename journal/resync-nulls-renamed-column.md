@@ -8,4 +8,6 @@
 
 **Fix.** A copy stops, before it writes, if it would replace a value of a column that the database lacks (`AbsentColumns`). A stored list of mapped columns would have been empty in the lakes of release 4, and after `DROP SOURCE`.
 
+**Open.** A second tester renamed the column before its first value. The resync then succeeds, and the column stays NULL. That needs the stored list as well; `MySqlTriggerTest.resyncRefusesARenamedColumnThatHadNoValue` is expected to fail.
+
 **Test.** `MySqlTriggerTest.resyncKeepsTheValuesOfAnAddedColumnThatTheDatabaseRenamed`.

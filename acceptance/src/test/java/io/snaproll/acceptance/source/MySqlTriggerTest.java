@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Launcher;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -133,6 +134,20 @@ final class MySqlTriggerTest {
     assertThat(cluster.readRows(name + "_fees")).isEqualTo(expected);
     executeSql("ALTER TABLE @ RENAME COLUMN fee_cents TO fee");
     cluster.resync(name);
+  }
+
+  @Test
+  @ExpectedFailure("the exit code of resync")
+  void resyncRefusesARenamedColumnThatHadNoValue() {
+    followTable("");
+    cluster
+        .changeSchema("ALTER TABLE %s ADD COLUMN note VARCHAR".formatted(name))
+        .requireStatus(200);
+    cluster.resync(name);
+    executeSql("ALTER TABLE @ RENAME COLUMN note TO remark; UPDATE @ SET remark = 'x'");
+    cluster.waitUntilStopped(name);
+
+    assertThat(cluster.runResync(name).exitCode()).as("the exit code of resync").isNotZero();
   }
 
   @Test
