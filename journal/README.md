@@ -36,6 +36,7 @@ These files record the key design decisions: the problem, the options with their
 - [Backpressure by age](visibility-age.md)
 - [Loading files](loading.md)
 - [`load` compares rows, and forgets files](load-compares-rows.md)
+- [Conditional commits of compared loads](conditional-commits.md)
 
 ## Sources and Kafka
 
@@ -49,6 +50,7 @@ These files record the key design decisions: the problem, the options with their
 - [Decoding MySQL's binlog, without a JDBC driver](mysql-source-decoding.md)
 - [Kafka ingest](kafka.md)
 - [Debezium as a record format](debezium-format.md)
+- [Mappings move values, and the parser judges them](value-rules-in-the-parser.md)
 
 ## Key buckets
 
@@ -73,6 +75,8 @@ These files record the key design decisions: the problem, the options with their
 - [Expressions, time zones and event parsing](expressions.md)
 - [Only a function converts a unit](declared-conversions.md)
 - [Backfills at the size of a whole history](bulk-backfill.md)
+- [What the limit of pairs counts](pair-limit.md)
+- [Types that gave other values than in PostgreSQL](types-unlike-postgres.md)
 
 ## Changes of a running cluster
 
@@ -86,6 +90,7 @@ These files record the key design decisions: the problem, the options with their
 - [Tags of expired snapshots and dropped views](past-tags.md)
 - [Erasing values](erasure.md)
 - [Backup, restore and lost snapshot ids](backup-and-restore.md)
+- [Finding the views that a schema history has made wrong](view-defects.md)
 
 ## Shards and reads
 
@@ -114,6 +119,7 @@ These files record the key design decisions: the problem, the options with their
 - [Access control](access-control.md)
 - [Grants](grants.md)
 - [Isolation between callers](isolation.md)
+- [A page trusts its answer, not the catalog](dashboard-answer-check.md)
 
 ## Failures
 
@@ -138,3 +144,5 @@ These files record the key design decisions: the problem, the options with their
 - [Tests of the invariants](invariant-tests.md)
 - [The reproductions of earlier defects, at release 4](reproductions.md)
 - [Test tiers](test-tiers.md)
+- [Which copies and clocks a node can observe](unobservable-cases-checked.md)
+- [Three suspected differences of sources and topics were not reproduced](source-losses-not-reproduced.md)
