@@ -27,6 +27,7 @@ final class GrantCompiler {
   /** By view id, so a view that takes a dropped view's name has no grant. */
   private final Map<Integer, ViewGrant> grants;
 
+  private final Map<Integer, ViewGrant> baseGrants;
   private final List<GrantLimit> limits = new ArrayList<>();
   private final GrantedIsolation isolation;
   private final List<DeclaredView> views;
@@ -47,6 +48,7 @@ final class GrantCompiler {
       Function<String, List<DeclaredView>> viewFinder,
       int firstViewId,
       boolean validatesGrants) {
+    this.baseGrants = baseGrants;
     grants = new HashMap<>(baseGrants);
     isolation = new GrantedIsolation(tables, views, grants);
     this.views = views;
@@ -67,12 +69,37 @@ final class GrantCompiler {
   void validateTableChanges(List<Table> baseTables) {
     GrantedIsolation baseIsolation = new GrantedIsolation(baseTables, views, grants);
     for (DeclaredView view : Iterables.filter(views, isolation::hasOwnRowsGrant)) {
-      String column = isolation.findExposedColumn(view);
-      if (column != null
-          && (view.id() >= firstViewId || baseIsolation.findExposedColumn(view) == null)) {
+      List<String> exposed = new ArrayList<>(isolation.listExposedDimensions(view));
+      if (exposed.isEmpty()) {
+        continue;
+      }
+      exposed.retainAll(isolation.listSellerDimensions(view));
+      if (view.id() < firstViewId) {
+        exposed.removeAll(baseIsolation.listExposedDimensions(view));
+      }
+      if (!exposed.isEmpty()) {
         throw new SchemaException(
             "view %s is granted to sellers by its dimension %s, and the change ties the rows of a table that it reads to sellers, so that one could read another's values; REVOKE the grant first"
-                .formatted(view, column));
+                .formatted(view, exposed.getFirst()));
+      }
+    }
+  }
+
+  /**
+   * Undoes what the script has opened of each view to which it gives a replacement with another
+   * query. Its statements take effect together, and some replacements are declared only after the
+   * last one.
+   */
+  void closeSupersededViews() {
+    Map<Integer, DeclaredView> newestByLineageId = new HashMap<>();
+    views.forEach(view -> newestByLineageId.put(view.lineageId(), view));
+    for (DeclaredView view : Iterables.filter(views, view -> view.id() < firstViewId)) {
+      DeclaredView newest = newestByLineageId.getOrDefault(view.lineageId(), view);
+      if (newest.id() >= firstViewId && newest.queryId() != view.queryId()) {
+        ViewGrant base = baseGrants.get(view.id());
+        grants.computeIfPresent(
+            view.id(),
+            (_, grant) -> base != null && base.grant.includes(grant.grant) ? grant : base);
       }
     }
   }
@@ -90,9 +117,9 @@ final class GrantCompiler {
     if (validatesGrants
         && grant.grant == Grant.OWN_ROWS
         && previous.definitionId() != replacement.definitionId()) {
-      String column = isolation.chooseFilterColumn(previous);
+      String column = Iterables.getFirst(isolation.listSellerDimensions(previous), null);
       View view = replacement.compileView();
-      if (view.findDimensionIndex(column) < 0 || !view.isIsolatedBy(column)) {
+      if (column != null && (view.findDimensionIndex(column) < 0 || !view.isIsolatedBy(column))) {
         throw new SchemaException(
             "view %s is granted to sellers by its dimension %s, and its new definition %s; REVOKE the grant first"
                 .formatted(

@@ -243,14 +243,20 @@ public final class Schema {
     return findDefect(view.id(), Grant.NONE);
   }
 
-  /** Like {@link #findDefect(View)}, for a caller that relies on {@code grant}. */
+  /** Like {@link #findDefect(View)}, for the callers for whom {@code grant} is meant. */
   public @Nullable ViewDefect findDefect(int viewId, Grant grant) {
-    Map<Integer, ViewDefect> defects = defectsByViewId.get();
-    ViewDefect defect = defects.isEmpty() ? null : defects.get(viewId);
+    ViewDefect defect = findAnyDefect(viewId);
     return defect == null
+            || !defect.isReported()
             || (defect.kind() == ViewDefect.Kind.LOST_ISOLATION && grant != Grant.OWN_ROWS)
         ? null
         : defect;
+  }
+
+  /** Returns the defect of a named view, whichever reads it affects. */
+  public @Nullable ViewDefect findAnyDefect(int viewId) {
+    Map<Integer, ViewDefect> defects = defectsByViewId.get();
+    return defects.isEmpty() ? null : defects.get(viewId);
   }
 
   /** Returns the {@link #namedViews} and the day digests of current rows, which no listing has. */

@@ -66,8 +66,15 @@ final class SellerIsolation {
   private final Supplier<Set<Integer>> sellerTableIds;
   private final Map<Integer, Key> keysByTableId = new HashMap<>();
 
-  private SellerIsolation(String dimensionName, boolean checksClaims, List<Table> tables) {
-    sellerTableIds = Suppliers.memoize(() -> SellerTables.findTableIds(tables, dimensionName));
+  private SellerIsolation(
+      String dimensionName,
+      boolean checksClaims,
+      List<Table> tables,
+      Set<Integer> otherSellerTableIds) {
+    sellerTableIds =
+        Suppliers.memoize(
+            () ->
+                Sets.union(SellerTables.findTableIds(tables, dimensionName), otherSellerTableIds));
     this.tables = tables;
     this.dimensionName = dimensionName;
     this.checksClaims = checksClaims;
@@ -76,8 +83,21 @@ final class SellerIsolation {
   /** {@code tables} are all of the schema. */
   static boolean isIsolating(
       Relation view, String dimensionName, Expression dimension, List<Table> tables) {
+    return isIsolating(view, dimensionName, dimension, tables, Set.of());
+  }
+
+  /** {@code otherSellerTableIds} are no reference data, whatever follows from {@code tables}. */
+  static boolean isIsolating(
+      Relation view,
+      String dimensionName,
+      Expression dimension,
+      List<Table> tables,
+      Set<Integer> otherSellerTableIds) {
     return new SellerIsolation(
-            dimensionName, view.streamTables().count() > 1 || hasRank(view), tables)
+            dimensionName,
+            view.streamTables().count() > 1 || hasRank(view),
+            tables,
+            otherSellerTableIds)
         .isDivided(view, new Key(List.of(Set.of(dimension)), List.of()), List.of());
   }
 

@@ -37,14 +37,29 @@ final class SellerTables {
       for (List<String> names : listKeyNames(parent)) {
         tablesByColumn.get(names.getFirst()).stream()
             .filter(table -> !ids.contains(table.id()))
-            .filter(
-                table ->
-                    names.stream()
-                        .allMatch(n -> Column.findIndexInAnyCase(table.columns(), n) >= 0))
+            .filter(table -> hasColumns(table, names))
             .forEach(pending::add);
       }
     }
     return ids;
+  }
+
+  /**
+   * Returns whether {@code table} names the key of another of the sellers' tables, which its
+   * earlier version {@code declared} did not.
+   */
+  static boolean hasNewParent(
+      Table declared, Table table, List<Table> tables, String dimensionName) {
+    List<Table> others = tables.stream().filter(other -> other.id() != table.id()).toList();
+    Set<Integer> ids = findTableIds(others, dimensionName);
+    return others.stream()
+        .filter(other -> ids.contains(other.id()))
+        .flatMap(parent -> listKeyNames(parent).stream())
+        .anyMatch(names -> hasColumns(table, names) && !hasColumns(declared, names));
+  }
+
+  private static boolean hasColumns(Table table, List<String> names) {
+    return names.stream().allMatch(name -> Column.findIndexInAnyCase(table.columns(), name) >= 0);
   }
 
   /** Returns the column names by which a table can refer to one of {@code tables}. */

@@ -8,12 +8,19 @@ import java.util.List;
  *
  * @param message names the view and the repair
  * @param isTemporary whether the switch of a pending replacement ends it
- * @param dimensionIndexes for a DROPPED_COLUMN, the only dimensions that must not be read
+ * @param dimensionIndexes for a DROPPED_COLUMN, the only dimensions that must not be read; for a
+ *     LOST_ISOLATION, those by which a token's filter no longer keeps the sellers apart
+ * @param isReported false if the grant is not meant for the tokens that it refuses
  */
 public record ViewDefect(
-    int viewId, Kind kind, String message, boolean isTemporary, List<Integer> dimensionIndexes) {
+    int viewId,
+    Kind kind,
+    String message,
+    boolean isTemporary,
+    List<Integer> dimensionIndexes,
+    boolean isReported) {
   ViewDefect(int viewId, Kind kind, String message, boolean isTemporary) {
-    this(viewId, kind, message, isTemporary, List.of());
+    this(viewId, kind, message, isTemporary, List.of(), true);
   }
 
   /** What is wrong with the view. */
@@ -24,7 +31,10 @@ public record ViewDefect(
     OBSOLETE_PARENT,
     /** It has a table's current rows with a column that is dropped, and NULL in later events. */
     DROPPED_COLUMN,
-    /** It no longer keeps the sellers apart. Only reads of a seller's own rows are refused. */
+    /**
+     * It no longer keeps the sellers apart. Only reads of a seller's own rows, by one of its
+     * dimensions, are refused.
+     */
     LOST_ISOLATION
   }
 }

@@ -55,8 +55,7 @@ final class ViewDefects {
               .formatted(view),
           false);
     }
-    String message = isolation.describeLoss(view);
-    return message == null ? null : new ViewDefect(view.id(), Kind.LOST_ISOLATION, message, false);
+    return isolation.findLoss(view);
   }
 
   private @Nullable ViewDefect findDroppedColumns(DeclaredView view, Table declared) {
@@ -78,7 +77,8 @@ final class ViewDefects {
                     ? "read a snapshot at which their replacement is ready"
                     : "apply REFRESH MATERIALIZED VIEW " + view),
         isTemporary,
-        droppedIndexes.stream().map(columnIndexes::indexOf).toList());
+        droppedIndexes.stream().map(columnIndexes::indexOf).toList(),
+        true);
   }
 
   private ViewDefect describeObsoleteAncestor(DeclaredView view, DeclaredView ancestor) {

@@ -151,6 +151,7 @@ final class ViewStatements {
     if (!redefinedLineageIds.isEmpty()) {
       List.copyOf(views).forEach(view -> updateDependant(view.lineageId()));
     }
+    grants.closeSupersededViews();
     if (script.isNew()) {
       views.stream()
           .filter(view -> view.id() >= firstViewId && replacementIds.contains(view.id()))

@@ -1,6 +1,7 @@
 package io.snaproll.sql;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.google.common.collect.Lists;
 import io.snaproll.query.plan.ShapeSpec;
@@ -127,16 +128,20 @@ final class Planner {
       dimensions = select.groupKeys().stream().map(key -> ((Slot) key).index()).distinct().toList();
     }
     List<Integer> measures =
-        view.selectMeasures(
-            column ->
-                !select.isGrouped()
-                    || select
-                        .streamResultExpressions()
-                        .anyMatch(result -> result.contains(new Slot(column)::equals)));
+        view.selectMeasures(column -> !select.isGrouped() || isInResult(column));
     return new Pushdown(
         view,
         new ShapeSpec.Columns(dimensions, measures, translateOrder(view), select.isGrouped()),
-        conditions);
+        conditions,
+        select.isGrouped()
+            ? Set.of()
+            : dimensions.stream().filter(index -> !isInResult(index)).collect(toUnmodifiableSet()));
+  }
+
+  private boolean isInResult(int column) {
+    return select
+        .streamResultExpressions()
+        .anyMatch(result -> result.contains(new Slot(column)::equals));
   }
 
   private void checkGrouped(Expression expression, ViewRelation view) {

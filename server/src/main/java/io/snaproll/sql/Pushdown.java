@@ -7,10 +7,18 @@ import io.snaproll.query.plan.ShapeSpec;
 import io.snaproll.sql.error.SqlState;
 import io.snaproll.sql.value.RowSet;
 import java.util.List;
+import java.util.Set;
 
-/** The part of a SELECT that the query path answers. Immutable. */
+/**
+ * The part of a SELECT that the query path answers. Immutable.
+ *
+ * @param unusedDimensionIndexes those that no expression of the result reads
+ */
 record Pushdown(
-    ViewRelation relation, ShapeSpec.Columns shape, List<DimensionCondition> conditions) {
+    ViewRelation relation,
+    ShapeSpec.Columns shape,
+    List<DimensionCondition> conditions,
+    Set<Integer> unusedDimensionIndexes) {
 
   private static final int MAX_VALUE_BYTES = 1 << 20;
 
@@ -31,6 +39,7 @@ record Pushdown(
             condition.dimensionIndex(), comparison.operator(), comparison.operand());
       }
     }
+    builder.setUnusedDimensions(unusedDimensionIndexes);
     return builder.build(shape, endRow);
   }
 

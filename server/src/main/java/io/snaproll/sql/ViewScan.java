@@ -2,6 +2,7 @@ package io.snaproll.sql;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.query.execute.ResultRows;
@@ -119,7 +120,7 @@ final class ViewScan {
               .filter(conditions -> !conditions.isEmpty())
               .map(
                   conditions ->
-                      new Pushdown(relation, allDimensions, conditions)
+                      new Pushdown(relation, allDimensions, conditions, Set.of())
                           .buildQuery(builders.get(), frame, Long.MAX_VALUE)
                           .filters()[dimension])
               .filter(Objects::nonNull)
@@ -136,6 +137,8 @@ final class ViewScan {
     if (dimensions.isEmpty() && measures.isEmpty()) {
       dimensions.add(0); // A result needs a column.
     }
+    builder.setUnusedDimensions(
+        Sets.filter(Set.copyOf(dimensions), dimension -> !usage.readsColumn(dimension)));
     return builder.build(
         new ShapeSpec.Columns(dimensions, measures, List.of(), usage.acceptsCombinedRows()),
         Long.MAX_VALUE);

@@ -22,9 +22,11 @@ final class DdlModel {
   static final String SCHEMA =
       """
       CREATE TABLE orders (id INT PRIMARY KEY, v INT NOT NULL, seller_id INT NOT NULL,
-        sku INT NOT NULL, a SMALLINT NOT NULL, b SMALLINT NOT NULL, c SMALLINT)
+        region INT NOT NULL, sku INT NOT NULL, a SMALLINT NOT NULL, b SMALLINT NOT NULL, c SMALLINT)
         WITH (version_column = 'v');
       CREATE TABLE products (sku INT PRIMARY KEY, v INT NOT NULL, cost INT)
+        WITH (version_column = 'v');
+      CREATE TABLE listings (listing_id INT PRIMARY KEY, v INT NOT NULL, seller_id INT NOT NULL)
         WITH (version_column = 'v');
       CREATE TABLE payments (payment_id INT PRIMARY KEY, v INT NOT NULL, id INT NOT NULL)
         WITH (version_column = 'v');
@@ -103,8 +105,9 @@ final class DdlModel {
     } else if (choice < 69) {
       Grant grant = random.nextBoolean() ? Grant.ALL_ROWS : Grant.OWN_ROWS;
       setGrant(name, grant);
+      String option = drawElement(List.of("", " WITH ROWS BY region"));
       return "GRANT SELECT ON %s TO seller%s"
-          .formatted(name, grant == Grant.ALL_ROWS ? " WITH ALL ROWS" : "");
+          .formatted(name, grant == Grant.ALL_ROWS ? " WITH ALL ROWS" : option);
     } else if (choice < 77) {
       setGrant(name, Grant.NONE);
       return "REVOKE SELECT ON " + name + " FROM seller";
@@ -126,7 +129,10 @@ final class DdlModel {
         List.of(
             "ALTER TABLE orders ADD CHECK (v > 0)",
             "ALTER TABLE products ADD seller_id INT",
-            "ALTER TABLE products DROP IF EXISTS seller_id",
+            "ALTER TABLE products ADD region INT",
+            "ALTER TABLE products ADD listing_id INT",
+            "ALTER TABLE products DROP IF EXISTS seller_id, DROP IF EXISTS region, DROP IF EXISTS"
+                + " listing_id",
             "CREATE TABLE offers (sku INT PRIMARY KEY, v INT NOT NULL, seller_id INT)"
                 + " WITH (version_column = 'v')",
             "DROP TABLE IF EXISTS offers"));
@@ -139,7 +145,8 @@ final class DdlModel {
     Definition parent = parentName.equals(name) ? null : newestByName.get(parentName);
     String value = drawElement(COLUMNS);
     String filter = drawElement(COLUMNS);
-    String sums = "SELECT o.seller_id, SUM(%s) AS total, COUNT(*) AS n%d FROM %s GROUP BY 1";
+    String sums =
+        "SELECT o.seller_id, o.region, SUM(%s) AS total, COUNT(*) AS n%d FROM %s GROUP BY 1, 2";
     String join = drawElement(JOINS);
     Set<String> columns = Sets.newHashSet(value, filter);
     boolean hasOrderRows = false;
@@ -150,7 +157,7 @@ final class DdlModel {
       hasOrderRows = shape < 2;
       query =
           hasOrderRows
-              ? "SELECT id, seller_id, sku, %s AS total, %s AS extra, %d AS n%3$d FROM orders"
+              ? "SELECT id, seller_id, region, sku, %s AS total, %s AS extra, %d AS n%3$d FROM orders"
                   .formatted(value, filter, number)
               : sums.formatted(
                   value,

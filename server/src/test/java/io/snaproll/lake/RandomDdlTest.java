@@ -9,8 +9,10 @@ import io.snaproll.schema.Grant;
 import io.snaproll.schema.Measure;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaException;
+import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
 import io.snaproll.schema.ViewDeclaration;
+import io.snaproll.schema.ViewDefect;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -82,6 +84,7 @@ class RandomDdlTest {
   }
 
   private void changeSchema() {
+    Schema before = log.getSchema();
     DdlModel changed = model.copy();
     String ddl =
         String.join(
@@ -103,6 +106,23 @@ class RandomDdlTest {
       model.newestByName.keySet().retainAll(newestByName.keySet());
     }
     assertThat(newestByName).as("newest definitions").isEqualTo(model.newestByName);
+    checkSupersededGrants(before);
+  }
+
+  /** A change opens nothing of a view to which it gives another definition or other ancestors. */
+  private void checkSupersededGrants(Schema before) {
+    Schema schema = log.getSchema();
+    for (View replacement : listPresentViews()) {
+      View named = schema.findView(replacement.name()).orElse(replacement);
+      if (replacement.id() >= before.nextViewId()
+          && !(getDefinition(named.declaration()).equals(getDefinition(replacement.declaration()))
+              && listAncestors(named.declaration())
+                  .equals(listAncestors(replacement.declaration())))) {
+        assertThat(schema.getGrant(named))
+            .as("grant of the superseded %s", named)
+            .isLessThanOrEqualTo(before.getGrant(named));
+      }
+    }
   }
 
   private List<View> listPresentViews() {
@@ -146,13 +166,37 @@ class RandomDdlTest {
       assertThat(isRefused).as("refusal of %s", view).isEqualTo(isOrphan);
 
       if (schema.getGrant(view) == Grant.OWN_ROWS) {
-        assertThat(view.isIsolatedBy("seller_id")).as("isolation of %s", view).isTrue();
-        boolean readsProducts = view.tables().stream().anyMatch(table -> table.id() == 1);
-        assertThat(readsProducts && schema.tables().get(1).findColumnIndex("seller_id") >= 0)
-            .as("exposure of %s", view)
-            .isFalse();
+        checkIsolation(schema, view);
       }
     }
+  }
+
+  /** No token reads a view whose products have its dimension, or the key of a table that has it. */
+  private static void checkIsolation(Schema schema, View view) {
+    assertThat(view.isIsolatedBy("seller_id") || view.isIsolatedBy("region"))
+        .as("isolation of %s", view)
+        .isTrue();
+    ViewDefect defect = schema.findAnyDefect(view.id());
+    if (defect != null && defect.kind() != ViewDefect.Kind.LOST_ISOLATION) {
+      return;
+    }
+    Table products = schema.tables().get(1);
+    boolean readsProducts = view.tables().stream().anyMatch(table -> table.id() == products.id());
+    Map.of("seller_id", List.of("seller_id", "listing_id"), "region", List.of("region"))
+        .forEach(
+            (dimension, columns) -> {
+              boolean isExposed =
+                  readsProducts
+                      && columns.stream().anyMatch(name -> products.findColumnIndex(name) >= 0);
+              boolean isRefused =
+                  defect != null
+                      && defect.dimensionIndexes().contains(view.findDimensionIndex(dimension));
+              if (view.isIsolatedBy(dimension)) {
+                assertThat(isRefused)
+                    .as("refusal of %s by %s", view, dimension)
+                    .isEqualTo(isExposed);
+              }
+            });
   }
 
   /** Returns whether a view of the definition failed while it had its name. */

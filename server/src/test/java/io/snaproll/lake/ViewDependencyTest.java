@@ -171,6 +171,64 @@ class ViewDependencyTest {
   }
 
   @Test
+  void aRefreshKeepsAViewThatOnlyItsSecondDimensionIsolates() {
+    log =
+        new SchemaLog(
+            SCHEMA.replace("seller_id", "shop_id")
+                + """
+                CREATE VIEW shares AS SELECT sku, shop_id, MAX(t.total) AS total FROM orders
+                  JOIN (SELECT shop_id, SUM(cents) AS total FROM orders GROUP BY 1) t USING (shop_id)
+                  GROUP BY 1, 2;
+                GRANT SELECT ON shares TO seller;
+                """);
+
+    applyChange("REFRESH MATERIALIZED VIEW shares");
+
+    assertThat(log.getSchema().listDefects()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"seller_id, WITH ROWS BY fee", "shop_id, ''"})
+  void refusesAColumnThatEndsTheIsolationByASecondDimension(String column, String option) {
+    log =
+        new SchemaLog(
+            SCHEMA.replace("seller_id", column)
+                + """
+                CREATE VIEW costs AS SELECT fee, %s, SUM(cost) AS cost
+                  FROM orders JOIN products USING (sku) GROUP BY 1, 2;
+                GRANT SELECT ON costs TO seller %s;
+                """
+                    .formatted(column, option));
+
+    assertRefused("ALTER TABLE products ADD " + column + " INT", "by its dimension " + column);
+  }
+
+  @Test
+  void anUnrelatedTableDoesNotHideTheKeyOfASellersTable() {
+    applyChange(COSTS);
+    applyChange(OFFERS);
+    applyChange(OFFERS.replace("offers (sku", "listings (listing_id"));
+
+    assertRefused("ALTER TABLE products ADD listing_id INT", "view costs is granted to sellers");
+    applyChange("DROP TABLE offers");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, true", "4, false", "5, true", "5, false"})
+  void aGrantBesideAParentsReplacementOpensOnlyTheNewQuery(int featureLevel, boolean isGrantFirst) {
+    log = new SchemaLog(SCHEMA + TOTAL, featureLevel);
+    long taggedId = log.getSnapshotId();
+    String grant = "GRANT SELECT ON total TO seller WITH ALL ROWS;";
+
+    log.changeSchema(isGrantFirst ? grant + NEW_REVENUE : NEW_REVENUE + grant);
+
+    assertThat(log.getSchema().sellerViews()).isEmpty();
+    log.finishBackfills();
+    assertThat(log.getSchema().sellerViews()).hasToString("[total]");
+    assertThat(log.catalog.findReadSchema(taggedId, true).sellerViews()).isEmpty();
+  }
+
+  @Test
   void aDroppedTableMakesNoTableASellersOne() {
     applyChange(OFFERS);
     assertRefused(COSTS, "cannot be granted");

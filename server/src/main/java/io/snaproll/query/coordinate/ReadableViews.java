@@ -15,10 +15,12 @@ import io.snaproll.lake.SourceGap;
 import io.snaproll.query.plan.Query;
 import io.snaproll.query.plan.QueryParser;
 import io.snaproll.query.plan.ReadOptions;
+import io.snaproll.query.plan.ViewAccess;
 import io.snaproll.schema.Grant;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import io.snaproll.schema.ViewDefect;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -193,10 +195,13 @@ final class ReadableViews {
     return query.requiredGrant() != Grant.NONE && grantLease.isExpired();
   }
 
-  private static boolean isAffected(Query query, ViewDefect defect) {
-    return defect.dimensionIndexes().isEmpty()
-        || defect.dimensionIndexes().stream()
-            .anyMatch(index -> query.filters()[index] != null || query.getKeyPosition(index) >= 0);
+  private static boolean isAffected(ViewAccess access, ViewDefect defect) {
+    return switch (defect.kind()) {
+      case FOREIGN_PLAN, OBSOLETE_PARENT -> true;
+      case DROPPED_COLUMN ->
+          !Collections.disjoint(defect.dimensionIndexes(), access.usedDimensionIndexes());
+      case LOST_ISOLATION -> defect.dimensionIndexes().contains(access.sellerDimensionIndex());
+    };
   }
 
   private RequestException createDefectError(ViewDefect defect, Query query, long snapshotId) {
@@ -262,9 +267,8 @@ final class ReadableViews {
                   + " duckdb-view")
               .formatted(view, snapshotId, firstSnapshotId));
     }
-    ViewDefect defect =
-        versions.findSchema(snapshotId).findDefect(view.id(), query.requiredGrant());
-    if (defect != null && isAffected(query, defect)) {
+    ViewDefect defect = versions.findSchema(snapshotId).findAnyDefect(view.id());
+    if (defect != null && isAffected(query.access(), defect)) {
       return createDefectError(defect, query, snapshotId);
     }
     SourceGap gap = log.getState().getSources().findGap(view, snapshotId);

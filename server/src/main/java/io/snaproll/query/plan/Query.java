@@ -33,7 +33,7 @@ public final class Query {
   /** Is {@link #ALL_SHARDS} unless it is a part of an export. */
   private final int onlyShardId;
 
-  private final Grant requiredGrant;
+  private final ViewAccess access;
 
   Query(
       View view,
@@ -41,13 +41,13 @@ public final class Query {
       ResultShape shape,
       long limit,
       ReadOptions options,
-      Grant requiredGrant) {
+      ViewAccess access) {
     this.view = view;
     this.shape = shape;
     this.filters = filters;
     this.limit = limit;
     this.options = options;
-    this.requiredGrant = requiredGrant;
+    this.access = access;
     cacheKey = new QueryKey(shape, filters, limit, false);
     partition = KeyPartition.WHOLE;
     onlyShardId = ALL_SHARDS;
@@ -69,7 +69,7 @@ public final class Query {
     readsTotals = source.readsTotals;
     limit = source.limit;
     options = source.options;
-    requiredGrant = source.requiredGrant;
+    access = source.access;
   }
 
   /**
@@ -120,7 +120,11 @@ public final class Query {
 
   /** Returns the grant without which a seller may not read these rows; NONE for other callers. */
   public Grant requiredGrant() {
-    return requiredGrant;
+    return access.requiredGrant();
+  }
+
+  public ViewAccess access() {
+    return access;
   }
 
   /** Returns this query for a caller that reads {@code QueryResult.getRows} instead of JSON. */
@@ -137,7 +141,7 @@ public final class Query {
             limit,
             new ReadOptions(
                 read.minSnapshot(), read.snapshot(), read.tag(), read.maxStalenessMillis(), true),
-            requiredGrant)
+            access)
         .keepRows();
   }
 
@@ -164,7 +168,7 @@ public final class Query {
         new DimensionFilter.Range(
             new DimensionFilter.Bound(DimensionValue.ofNumber(firstTime), true),
             new DimensionFilter.Bound(DimensionValue.ofNumber(lastTime), true));
-    return new Query(view, replaceTimeFilter(range), shape, limit, options, requiredGrant);
+    return new Query(view, replaceTimeFilter(range), shape, limit, options, access);
   }
 
   private @Nullable DimensionFilter[] replaceTimeFilter(@Nullable DimensionFilter filter) {

@@ -10,6 +10,7 @@ import io.snaproll.schema.Grant;
 import io.snaproll.schema.ValueText;
 import io.snaproll.schema.View;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -37,6 +38,7 @@ public final class QueryBuilder {
   private Optional<String> tag = Optional.empty();
   private OptionalLong maxStalenessMillis = OptionalLong.empty();
   private boolean csv;
+  private Set<Integer> unusedDimensionIndexes = Set.of();
 
   QueryBuilder(ViewColumns columns, @Nullable RowFilter rowFilter, Grant requiredGrant) {
     this.requiredGrant = requiredGrant;
@@ -56,6 +58,11 @@ public final class QueryBuilder {
   /** Conditions on one dimension combine as {@link FilterBuilder} describes. */
   public void addCondition(int dimensionIndex, FilterOperator operator, DimensionValue operand) {
     getFilterBuilder(columns.dimensions().get(dimensionIndex)).addCondition(operator, operand);
+  }
+
+  /** Declares dimensions that only keep the rows apart, and whose values the caller ignores. */
+  public void setUnusedDimensions(Set<Integer> dimensionIndexes) {
+    unusedDimensionIndexes = dimensionIndexes;
   }
 
   void addParameter(String name, String value) {
@@ -96,8 +103,9 @@ public final class QueryBuilder {
 
   /**
    * Limits the query to the groups that {@code filter} admits, after all its conditions were added.
+   * Returns the index of its dimension.
    */
-  private void restrict(RowFilter filter) {
+  private int restrict(RowFilter filter) {
     ResultColumn dimension = columns.findDimension(filter.column());
     if (dimension == null) {
       throw RequestException.forbidden(
@@ -122,6 +130,7 @@ public final class QueryBuilder {
           "the query names a value of %s outside the token's filter %s"
               .formatted(filter.column(), filter));
     }
+    return dimension.index();
   }
 
   /** Builds the query of the added parameters. */
@@ -142,9 +151,7 @@ public final class QueryBuilder {
    * @throws RequestException if the query is invalid, or names rows outside the caller's filter
    */
   public Query build(ShapeSpec shapeSpec, long rowLimit) {
-    if (rowFilter != null) {
-      restrict(rowFilter);
-    }
+    int sellerDimensionIndex = rowFilter == null ? -1 : restrict(rowFilter);
     if (snapshot.isPresent() && tag.isPresent()) {
       throw createError(
           "tag", tag.get(), "it cannot be combined with snapshot=" + snapshot.getAsLong());
@@ -161,7 +168,24 @@ public final class QueryBuilder {
     MeasureRules rules = new MeasureRules(view(), shape, filters);
     rules.checkMeasures();
     rules.addHiddenFilter();
-    return new Query(view(), filters, shape, rowLimit, options, requiredGrant);
+    var access =
+        new ViewAccess(view().id(), requiredGrant, sellerDimensionIndex, listUsedDimensions(shape));
+    return new Query(view(), filters, shape, rowLimit, options, access);
+  }
+
+  private Set<Integer> listUsedDimensions(ResultShape shape) {
+    if (view().findRowKey() == null) {
+      return Set.of();
+    }
+    Set<Integer> indexes = new HashSet<>();
+    shape.groupBy().forEach(column -> indexes.add(column.index()));
+    indexes.removeAll(unusedDimensionIndexes);
+    for (int i = 0; i < filterBuilders.length; i++) {
+      if (filterBuilders[i] != null) {
+        indexes.add(i);
+      }
+    }
+    return Set.copyOf(indexes);
   }
 
   private FilterBuilder getFilterBuilder(ResultColumn dimension) {

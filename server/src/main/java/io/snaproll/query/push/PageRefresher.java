@@ -3,12 +3,12 @@ package io.snaproll.query.push;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.query.plan.Query;
+import io.snaproll.query.plan.ViewAccess;
 import io.snaproll.query.push.SharedPage.State;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.MemoryAccount;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.runtime.Trigger;
-import io.snaproll.schema.Grant;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -54,7 +54,7 @@ final class PageRefresher {
   /** Subscriptions and finished reads get the executor between batches. */
   private static final int MAX_BATCH_READ_COUNT = 256;
 
-  private record ViewGrant(int viewId, Grant requiredGrant, long snapshotId) {}
+  private record ViewGrant(ViewAccess access, long snapshotId) {}
 
   private final Environment environment;
   private final MemoryAccount memory;
@@ -295,8 +295,7 @@ final class PageRefresher {
       SharedPage page, long snapshotId, Map<ViewGrant, Boolean> readabilityByKey) {
     for (Query query : page.queries) {
       if (!readabilityByKey.computeIfAbsent(
-          new ViewGrant(query.view().id(), query.requiredGrant(), snapshotId),
-          _ -> source.canRead(query, snapshotId))) {
+          new ViewGrant(query.access(), snapshotId), _ -> source.canRead(query, snapshotId))) {
         return false;
       }
     }

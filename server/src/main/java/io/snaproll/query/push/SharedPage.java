@@ -1,7 +1,7 @@
 package io.snaproll.query.push;
 
 import io.snaproll.query.plan.Query;
-import io.snaproll.schema.Grant;
+import io.snaproll.query.plan.ViewAccess;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -13,15 +13,13 @@ import java.util.SequencedSet;
  */
 final class SharedPage {
   /** The text includes the caller's row filter. */
-  record QueryKey(int viewId, Grant requiredGrant, String text) {}
+  record QueryKey(ViewAccess access, String text) {}
 
   /** Equal keys give equal answers and equal refusals. */
   record Key(List<QueryKey> queries, OptionalLong maxStalenessMillis) {
     static Key of(List<Query> queries, OptionalLong maxStalenessMillis) {
       return new Key(
-          queries.stream()
-              .map(query -> new QueryKey(query.view().id(), query.requiredGrant(), query.text()))
-              .toList(),
+          queries.stream().map(query -> new QueryKey(query.access(), query.text())).toList(),
           maxStalenessMillis);
     }
   }

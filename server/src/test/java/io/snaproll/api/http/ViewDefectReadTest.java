@@ -8,11 +8,13 @@ import io.snaproll.access.AccessRole;
 import io.snaproll.access.Caller;
 import io.snaproll.access.RowFilter;
 import io.snaproll.cluster.Cluster;
+import io.snaproll.common.Json;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Outcome;
 import io.snaproll.schema.SchemaDefinition;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -90,6 +92,69 @@ class ViewDefectReadTest {
       assertThat(readRows(server, Caller.LOCAL, query)).isEqualTo("[[1,7]]");
       assertThat(readRows(server, Caller.LOCAL, "visits")).isEqualTo("[[1,1,\"2027-01-05\",7]]");
     }
+  }
+
+  @Test
+  void refusesOnlyTheTokensWhoseDimensionNoLongerIsolatesAView() throws Exception {
+    try (ViewServer server = new ViewServer(directory)) {
+      applyChange(
+          server,
+          """
+          CREATE TABLE tags (label VARCHAR PRIMARY KEY, version INT NOT NULL, cost INT)
+            WITH (version_column = 'version');
+          CREATE VIEW costs AS SELECT seller_id, cents, COUNT(cost) AS n
+            FROM sales LEFT JOIN tags USING (label) GROUP BY 1, 2;
+          GRANT SELECT ON costs TO seller;
+          """);
+      var _ = server.commitSale(1, 7, 100);
+      Caller other = new Caller(AccessRole.SELLER, "other", RowFilter.parse("cents=100"));
+
+      applyChange(server, "ALTER TABLE tags ADD cents BIGINT");
+
+      String query = "costs?min_snapshot=" + server.commitSale(1, 7, 100);
+      assertThat(readRows(server, SELLER, query + "&cents=100")).isEqualTo("[[7,100,0]]");
+      assertRefused(server, other, query + "&seller_id=7", 403, "view=costs");
+      assertThat(getCluster(server).lake().schema().listDefects()).isEmpty();
+      applyChange(server, "REFRESH MATERIALIZED VIEW costs");
+      assertRefused(server, other, "costs", 403, "view=costs");
+    }
+  }
+
+  @Test
+  void sqlReadsTheOtherColumnsOfCurrentRowsWithADroppedColumn() throws Exception {
+    try (ViewServer server = new ViewServer(directory)) {
+      var _ = server.commitVisit(1, 7, 5);
+      applyChange(server, "ALTER TABLE visits ADD channel TEXT DEFAULT 'web'");
+      int version = getCluster(server).lake().schema().version();
+      applyChange(server, "ALTER TABLE visits DROP channel");
+      var history = getCluster(server).lake().catalog().getVersions().history();
+      long snapshotId = history.getFirstSnapshotId(version + 1);
+
+      for (String sql :
+          List.of(
+              "SELECT id FROM visits WHERE seller_id = 7",
+              "SELECT COUNT(*) FROM visits",
+              "SELECT SUM(id) FROM visits",
+              "SELECT length(md5(id::text)) - 31 FROM visits")) {
+        assertThat(sendSql(server, sql, snapshotId)).as(sql).containsPattern("\\[\\[\"?1\"?]]");
+      }
+      for (String sql :
+          List.of(
+              "SELECT * FROM visits",
+              "SELECT id FROM visits WHERE channel = 'web'",
+              "SELECT id FROM visits ORDER BY channel",
+              "SELECT COUNT(channel) FROM visits",
+              "SELECT COUNT(*) FROM visits WHERE channel = 'web'",
+              "SELECT COUNT(*) FROM visits GROUP BY channel",
+              "SELECT md5(channel) FROM visits")) {
+        assertThat(sendSql(server, sql, snapshotId)).as(sql).contains("dropped columns [channel]");
+      }
+    }
+  }
+
+  private static String sendSql(ViewServer server, String sql, long snapshotId) throws Exception {
+    String body = Json.MAPPER.writeValueAsString(Map.of("query", sql, "snapshot", snapshotId));
+    return server.send(Caller.LOCAL, "/v1/sql", body).body();
   }
 
   private static Cluster getCluster(ViewServer server) {
