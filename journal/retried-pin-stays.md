@@ -10,3 +10,5 @@ A tag request first commits its key without events, and tags the snapshot that t
 **Test.** `ChangedSchemaRequestTest`.
 
 **Cost and limit.** A keyed tag takes two entries. An attempt without a key, or one that arrives after the client has deleted its pin, still leaves a pin until its `ttl_seconds` end.
+
+**A defect of this fix.** An independent tester resumed a paused node after the client had renewed the pin. The late attempt set the expiry back, and the reader lost its snapshot. A repeated creation now keeps the later expiry (`LakeStateTest.lateAttemptOfAPinKeepsItsRenewal`).

@@ -29,9 +29,7 @@ final class HoldRules {
 
   Outcome execute(Command.HoldChange command, LogEntry entry) {
     return switch (command) {
-      case Command.CreatePin pin ->
-          putHold(
-              pins, pin.pinId(), findPinnedSnapshotId(pin), pin.ttlMillis(), pin.caller(), entry);
+      case Command.CreatePin pin -> createPin(pin, entry);
       case Command.RenewPin(String pinId, long ttlMillis, Principal caller) ->
           pins.change(
               pinId,
@@ -50,15 +48,16 @@ final class HoldRules {
     };
   }
 
-  /** From feature level 5, a repeated request for the newest snapshot does not move its pin. */
-  private @Nullable Long findPinnedSnapshotId(Command.CreatePin command) {
+  /** From feature level 5, a repeated request neither moves its pin nor undoes a renewal. */
+  private Outcome createPin(Command.CreatePin command, LogEntry entry) {
+    Long snapshotId = command.snapshotId();
+    long ttlMillis = command.ttlMillis();
     Hold existing = pins.findByName(command.pinId());
-    if (command.snapshotId() == null
-        && existing != null
-        && state.getRules().featureLevel() >= FeatureLevel.RELEASE_5) {
-      return existing.snapshotId();
+    if (existing != null && state.getRules().featureLevel() >= FeatureLevel.RELEASE_5) {
+      snapshotId = Objects.requireNonNullElse(snapshotId, existing.snapshotId());
+      ttlMillis = Math.max(ttlMillis, existing.expiryLogTimeMillis() - entry.logTimeMillis());
     }
-    return command.snapshotId();
+    return putHold(pins, command.pinId(), snapshotId, ttlMillis, command.caller(), entry);
   }
 
   void pinBeforeExpiry(LogEntry entry) {

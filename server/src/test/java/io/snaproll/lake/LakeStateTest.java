@@ -144,6 +144,20 @@ class LakeStateTest {
   }
 
   @Test
+  void lateAttemptOfAPinKeepsItsRenewal() {
+    apply(new Command.SetRules(LogRules.CURRENT));
+    var creation = new Command.CreatePin("pin", null, 1_000, Caller.LOCAL.getPrincipal());
+    apply(creation);
+    apply(new Command.RenewPin("pin", 60_000, Caller.LOCAL.getPrincipal()));
+
+    apply(creation);
+
+    logTimeMillis += 59_000;
+    append(List.of());
+    assertThat(state.getRetention().pins()).extracting(Hold::snapshotId).containsExactly(1L);
+  }
+
+  @Test
   void wallClockJumpExpiresNothing() {
     append(List.of());
     apply(new Command.CreatePin("pin", 1L, 1_000, Caller.LOCAL.getPrincipal()));
