@@ -10,3 +10,5 @@ By reading, the resend of a proposal that was just being committed also reserved
 **Test.** `ProposalQueueTest`. In the tester's case the longest wait fell from 10.3 s to 1.1 s.
 
 **Cost.** None was measured: those loads took 37 s, and 38 s before.
+
+**A second case.** Another tester loaded two tables. A group commit with files of both was always behind one of their reservations, and waited 10 s. Ordering the steps of an entry had not bounded the wait, so reservations are now numbered, and a commit waits only for those that exist when it arrives (`ProposalQueueTest.delaysACommitOfTwoTablesOnlyForTheReservationsThatItMet`).

@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A proposal with a {@link Precondition} is taken only as the first of an entry, and only if its
  * condition holds in the state before that entry. Beside a stream of events it would never hold, so
  * the owner that has waited longest <em>reserves</em> its table: later commits to that table stay
- * queued until the owner's next attempt is taken, or the reservation expires. They are taken before
- * the next reservation begins, so a commit waits for one at most. No guarantee depends on a
- * reservation. The log executor owns the queue.
+ * queued until the owner's next attempt is taken, or the reservation expires. Only the reservations
+ * that exist when a commit arrives delay it. No guarantee depends on a reservation. The log
+ * executor owns the queue.
  */
 final class ProposalQueue {
   private static final int MAX_PROPOSAL_COUNT = 10_000;
@@ -35,16 +35,18 @@ final class ProposalQueue {
 
   private record Attempt(Proposal proposal, Precondition precondition) {}
 
-  private record Reservation(long ownerId, long endMillis) {}
+  private record Reservation(long ownerId, long endMillis, long number) {}
 
-  private final Map<Long, Proposal> unconditionalById = new LinkedHashMap<>();
+  private record Queued(Proposal proposal, long lastReservationNumber) {}
+
+  private final Map<Long, Queued> unconditionalById = new LinkedHashMap<>();
 
   /** An attempt replaces its owner's previous one, and keeps that one's position. */
   private final Map<Long, Attempt> attemptsByOwnerId = new LinkedHashMap<>();
 
   private final Map<Integer, Reservation> reservationsByTableId = new HashMap<>();
 
-  /** The proposals that only an entry's size has left queued. No reservation delays them. */
+  /** The proposals that only an entry's size has left queued. */
   private final Set<Long> overdueIds = new HashSet<>();
 
   /** An attempt may be resent while its entry is written, and then has no successor. */
@@ -53,6 +55,7 @@ final class ProposalQueue {
   private final Predicate<CommitCondition> conditionTest;
   private final LongConsumer reservationListener;
   private boolean didLastEntryHaveAttempt;
+  private long reservationCount;
 
   /** {@code reservationListener} gets the duration of each new reservation, in milliseconds. */
   ProposalQueue(Predicate<CommitCondition> conditionTest, LongConsumer reservationListener) {
@@ -66,7 +69,7 @@ final class ProposalQueue {
       return;
     }
     if (precondition == null) {
-      unconditionalById.put(proposal.id(), proposal);
+      unconditionalById.putIfAbsent(proposal.id(), new Queued(proposal, reservationCount));
     } else {
       attemptsByOwnerId.put(precondition.ownerId(), new Attempt(proposal, precondition));
     }
@@ -115,11 +118,12 @@ final class ProposalQueue {
   private void takeUnconditional(List<Proposal> proposals, long maxEntryBytes) {
     long entryBytes = proposals.stream().mapToLong(ProposalQueue::estimateBytes).sum();
     boolean isFull = false;
-    for (Iterator<Proposal> queued = unconditionalById.values().iterator(); queued.hasNext(); ) {
-      Proposal proposal = queued.next();
-      if (isBlocked(proposal)) {
+    for (Iterator<Queued> queued = unconditionalById.values().iterator(); queued.hasNext(); ) {
+      Queued next = queued.next();
+      if (isBlocked(next)) {
         continue;
       }
+      Proposal proposal = next.proposal;
       entryBytes += estimateBytes(proposal);
       isFull |=
           proposal.command() instanceof Command.CommitEvents
@@ -148,7 +152,8 @@ final class ProposalQueue {
           && !reservationsByTableId.containsKey(tableId)
           && !takenAttemptIds.contains(attempt.proposal.id())) {
         long endMillis = nowMillis + precondition.reservationMillis();
-        reservationsByTableId.put(tableId, new Reservation(precondition.ownerId(), endMillis));
+        reservationsByTableId.put(
+            tableId, new Reservation(precondition.ownerId(), endMillis, ++reservationCount));
         reservationListener.accept(precondition.reservationMillis());
       }
       if (!conditionTest.test(precondition.condition())) {
@@ -162,12 +167,14 @@ final class ProposalQueue {
     return reservation != null && reservation.ownerId != attempt.precondition.ownerId();
   }
 
-  private boolean isBlocked(Proposal proposal) {
+  private boolean isBlocked(Queued queued) {
     return !reservationsByTableId.isEmpty()
-        && !overdueIds.contains(proposal.id())
-        && proposal.command() instanceof Command.CommitEvents commit
+        && queued.proposal.command() instanceof Command.CommitEvents commit
         && commit.files().stream()
-            .anyMatch(file -> reservationsByTableId.containsKey(file.tableId()));
+            .map(file -> reservationsByTableId.get(file.tableId()))
+            .anyMatch(
+                reservation ->
+                    reservation != null && reservation.number <= queued.lastReservationNumber);
   }
 
   private static long estimateBytes(Proposal proposal) {

@@ -59,6 +59,22 @@ final class ProposalQueueTest {
   }
 
   @Test
+  void delaysACommitOfTwoTablesOnlyForTheReservationsThatItMet() {
+    Precondition ofSecondTable =
+        new Precondition(new CommitCondition(LATEST_ID - 1, 1), 200, RESERVATION_MILLIS);
+    addConditionalCommit(1, 100, LATEST_ID - 1);
+    assertThat(takeIds(0)).isEmpty();
+    List<EventFile> files =
+        List.of(new EventFile(0, "data/a", 1, 1, 0, 1), new EventFile(1, "data/b", 1, 1, 0, 1));
+    queue.addProposal(new Proposal(2, 0, new Command.CommitEvents(files, 1, List.of())), null);
+    queue.addProposal(createCommit(3, 1), ofSecondTable);
+    assertThat(takeIds(1)).isEmpty();
+
+    addConditionalCommit(4, 100, LATEST_ID);
+    assertThat(takeIds(2)).containsExactly(4L, 2L);
+  }
+
+  @Test
   void reservesNothingForTheResendOfACommittedProposal() {
     addConditionalCommit(1, 100, LATEST_ID);
     assertThat(takeIds(0)).containsExactly(1L);
