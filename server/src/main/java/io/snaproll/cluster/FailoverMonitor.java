@@ -71,6 +71,7 @@ final class FailoverMonitor {
   private long tickCount;
   private long termStartTickCount;
   private boolean joining;
+  private boolean isRequestingLeadership;
 
   FailoverMonitor(
       Member self,
@@ -127,6 +128,8 @@ final class FailoverMonitor {
       lead(membership);
     } else if (peers.canLead(self) && shouldClaimLeadership(leader)) {
       sequencer.claimLeadership();
+    } else if (peers.canLead(self) && proposer.needsLaterLeader() && !isDrained(self)) {
+      requestLeadership();
     } else if (peers.canLead(self) && hasLeaderOfEarlierRelease()) {
       // That leader keeps appending, so a claim succeeds only directly after a read of the log.
       follower.sync(
@@ -158,13 +161,17 @@ final class FailoverMonitor {
     return peers.isLive(member) || reachability.isBridged(member);
   }
 
-  /**
-   * A leader below the supported levels can never be reached, and stops at the first entry of this
-   * release. One of release 4 is replaced only once this node has a compared load to commit.
-   */
+  /** Such a leader can never be reached, and stops at the first entry of this release. */
   private boolean hasLeaderOfEarlierRelease() {
-    return follower.getState().getRules().featureLevel() < FeatureLevelRange.SUPPORTED.min()
-        || (proposer.needsLaterLeader() && !isDrained(self));
+    return follower.getState().getRules().featureLevel() < FeatureLevelRange.SUPPORTED.min();
+  }
+
+  /** A busy leader wins every race for the next entry, so it has to write the claim itself. */
+  private void requestLeadership() {
+    if (!isRequestingLeadership) {
+      isRequestingLeadership = true;
+      proposer.propose(new Command.ClaimLeadership(self), _ -> isRequestingLeadership = false);
+    }
   }
 
   private boolean shouldClaimLeadership(@Nullable Member leader) {
