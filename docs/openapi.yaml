@@ -397,6 +397,8 @@ paths:
     get:
       operationId: listViews
       summary: Lists the views that the caller may read, in this node's schema.
+      parameters:
+        - { name: snapshot, in: query, description: Lists the views that a read of this snapshot uses., schema: { $ref: "#/components/schemas/Count" } }
       responses:
         "200":
           description: The views.
@@ -421,6 +423,13 @@ paths:
                             properties:
                               name: { type: string }
                               type: { type: string }
+                              utc_date_of:
+                                description: The column of a table's current rows, which the caller may read, whose date in UTC this dimension is.
+                                type: [object, "null"]
+                                required: [table, column]
+                                properties:
+                                  table: { type: string }
+                                  column: { type: string }
                         measures:
                           type: array
                           items:

@@ -15,11 +15,19 @@
 
 /** @satisfies {Record<string, (value: unknown) => boolean>} */
 const VALUE_CHECKS = {
-  "an integer": (value) => typeof value === "bigint",
+  "an integer": isIntegerOrNull,
   text: (value) => typeof value === "string",
   "a date": (value) => typeof value === "string" && /^\d{4}-\d\d-\d\d$/.test(value),
   "any value": () => true,
 };
+
+/**
+ * A sum of no values is NULL.
+ * @param {unknown} value
+ */
+export function isIntegerOrNull(value) {
+  return typeof value === "bigint" || value === null;
+}
 
 /** A view is not the one that the page or its URL expects. */
 export class SchemaMismatchError extends Error {

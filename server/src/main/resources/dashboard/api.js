@@ -17,20 +17,20 @@ const MAX_UNCHECKED_SNAPSHOT_GAP = 1_000n;
  * @property {string} day
  * @property {string} currency
  * @property {string | null} reason
- * @property {bigint} order_count
- * @property {bigint} refund_count
- * @property {bigint} gross_cents
- * @property {bigint} refund_cents
- * @property {bigint} net_cents
+ * @property {bigint | null} order_count
+ * @property {bigint | null} refund_count
+ * @property {bigint | null} gross_cents
+ * @property {bigint | null} refund_cents
+ * @property {bigint | null} net_cents
  * @property {bigint} product_id
  * @property {string | null} region
  * @property {string | null} category
- * @property {bigint} unit_count
- * @property {bigint} sales_cents
- * @property {bigint} buyer_count
+ * @property {bigint | null} unit_count
+ * @property {bigint | null} sales_cents
+ * @property {bigint | null} buyer_count
  * @property {string} order_id
  * @property {string | null} status
- * @property {bigint} amount_cents
+ * @property {bigint | null} amount_cents
  */
 
 /**

@@ -1,7 +1,6 @@
 /** The views that the caller may read, and which of them refuse reads at present. */
 
 import { describeMissingColumn, SchemaMismatchError } from "./answer-check.js";
-import { isTemporal } from "./explore-plan.js";
 import { getClaims } from "./session.js";
 import { fetchJson, RefusalError } from "./transport.js";
 
@@ -12,6 +11,7 @@ export const REFUND_VIEW = "seller_daily_refunds";
 export const ORDER_VIEW = "orders";
 
 const MAX_AGE_MILLIS = 15_000;
+const MAX_REFUSAL_AGE_MILLIS = 3_000;
 
 /**
  * The columns that the marketplace pages read. A view that lacks one is not used.
@@ -48,7 +48,13 @@ const MARKETPLACE_COLUMNS = {
  */
 const DIMENSION_KINDS = { day: "a date", currency: "text", amount_cents: "an integer" };
 
-/** @typedef {{ name: string, type: string }} Dimension */
+/**
+ * @typedef {object} Dimension
+ * @property {string} name
+ * @property {string} type
+ * @property {{ table: string, column: string } | null} [utc_date_of] absent on a node of release 4
+ */
+
 /** @typedef {{ name: string, type: string, rule: string, has_unit: boolean }} Measure */
 
 /**
@@ -61,7 +67,7 @@ const DIMENSION_KINDS = { day: "a date", currency: "text", amount_cents: "an int
  */
 
 export class Catalog {
-  /** @type {Map<string, string>} */
+  /** @type {Map<string, { message: string, url: string, timeMillis: number }>} */
   refusalsByView = new Map();
   loadMillis = performance.now();
 
@@ -90,8 +96,27 @@ export class Catalog {
     if (missingName !== undefined) {
       return describeMissingColumn(name, missingName);
     }
-    const lacksTime = name === ORDER_VIEW && findOrderTime(rollup) === undefined;
-    return lacksTime ? `The view ${name} has no time column.` : null;
+    return name === ORDER_VIEW && this.findOrderTime() === undefined
+      ? `The orders of a day are not listed, because the node does not report “day” of ${REVENUE_VIEW} as the UTC date of a column of ${ORDER_VIEW}. “Views” shows the table.`
+      : null;
+  }
+
+  /** Returns the column of the orders whose date in UTC is the revenue's day. */
+  findOrderTime() {
+    const day = this.findRollup(REVENUE_VIEW)?.dimensions.find(({ name }) => name === "day");
+    const source = day?.utc_date_of;
+    return source?.table === ORDER_VIEW
+      ? this.findRollup(ORDER_VIEW)?.dimensions.find(({ name }) => name === source.column)
+      : undefined;
+  }
+
+  /** A refusal concerns the seller, range and currency of one URL, and may end at any snapshot. */
+  removeStaleRefusals() {
+    for (const [name, { url, timeMillis }] of this.refusalsByView) {
+      if (url !== location.href || performance.now() - timeMillis > MAX_REFUSAL_AGE_MILLIS) {
+        this.refusalsByView.delete(name);
+      }
+    }
   }
 
   /** @param {string} name a view of the marketplace schemas */
@@ -112,22 +137,13 @@ export class Catalog {
    * @param {string} name a view of the marketplace schemas
    */
   describeRefusal(name) {
-    return this.describeMismatch(name) ?? this.refusalsByView.get(name) ?? null;
+    return this.describeMismatch(name) ?? this.refusalsByView.get(name)?.message ?? null;
   }
 
   /** @param {string} name a view of the marketplace schemas */
   canRead(name) {
     return this.describeRefusal(name) === null;
   }
-}
-
-/**
- * The catalog names no time column of current rows. A wrong choice gives rows that do not add up.
- * @param {Rollup | undefined} orders
- */
-export function findOrderTime(orders) {
-  const times = orders?.dimensions.filter(isTemporal) ?? [];
-  return times.find(({ name }) => name === "order_time") ?? times.at(0);
 }
 
 /**
@@ -160,6 +176,15 @@ export function createMarketplaceQuery(view, parameters) {
   };
 }
 
+/**
+ * Returns the views that answer at a snapshot, which may have been replaced since.
+ * @param {bigint} snapshotId
+ * @param {AbortSignal} signal
+ */
+export async function fetchCatalogAt(snapshotId, signal) {
+  return new Catalog((await fetchJson(`v1/views?snapshot=${snapshotId}`, signal)).views);
+}
+
 /** @type {Catalog | null} */
 let cached = null;
 
@@ -175,6 +200,7 @@ export async function loadWithCatalog(signal, load) {
   const previous = cached && performance.now() - cached.loadMillis < MAX_AGE_MILLIS ? cached : null;
   const catalog = previous ?? new Catalog((await fetchJson("v1/views", signal)).views);
   cached = catalog;
+  catalog.removeStaleRefusals();
   document.body.dataset.hasMarketplace = String(catalog.findRollup(REVENUE_VIEW) !== undefined);
   for (;;) {
     try {
@@ -198,7 +224,11 @@ export async function loadWithCatalog(signal, load) {
       ) {
         throw error;
       }
-      catalog.refusalsByView.set(name, error.message);
+      catalog.refusalsByView.set(name, {
+        message: error.message,
+        url: location.href,
+        timeMillis: performance.now(),
+      });
       cached = catalog;
     }
   }

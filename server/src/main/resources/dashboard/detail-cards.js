@@ -16,7 +16,7 @@ import { createMoneyFormatter, formatCount } from "./format.js";
  * @property {"seller" | "marketplace"} page
  * @property {string} view
  * @property {QueryParameters} parameters override those of the page
- * @property {(row: Row, formatMoney: (minorUnits: bigint) => string) => string[]} formatRow
+ * @property {(row: Row, formatMoney: (minorUnits: bigint | null) => string) => string[]} formatRow
  */
 
 const TOP_SALES = { order_by: "-sales_cents", limit: "10" };

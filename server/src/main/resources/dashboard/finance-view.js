@@ -3,7 +3,7 @@
  * the views and columns of its time, so the totals follow the answer and never the catalog.
  */
 
-import { SchemaMismatchError } from "./answer-check.js";
+import { isIntegerOrNull, SchemaMismatchError } from "./answer-check.js";
 import { fetchPage, fetchStatus, fetchTags } from "./api.js";
 import { loadWithCatalog, REFUND_VIEW, REVENUE_VIEW } from "./catalog.js";
 import { getElement, renderTable, renderTableHead, setText } from "./dom.js";
@@ -87,7 +87,7 @@ export const financeView = {
           const days = range ? formatDayRange(range) : "All time";
           setText(
             "finance-note",
-            `${days}. Refunds paid are by the day of payment in New York, the rest by the day of the order in UTC.`,
+            `${days}. Refunds paid are by the day of payment, the rest by the day of the order, each in its view's time zone.`,
           );
           getElement("download-refunds").hidden = page.results.length < 2;
           renderTotals(page, route.tag);
@@ -101,7 +101,8 @@ export const financeView = {
 
 /**
  * Reads both views at one snapshot, or only the revenue if the refunds cannot be read. A view that
- * refuses the labelled measures is read with all its own.
+ * refuses the labelled measures is read with all its own, and then with those that the refusal
+ * names as exact.
  * @param {QueryParameters} filter
  * @param {string | null} tag
  * @param {AbortSignal} signal
@@ -116,14 +117,20 @@ async function fetchTotals(filter, tag, signal) {
   const fixed = tag === null ? null : { tag };
   /** @type {Error | null} */
   let refundFailure = null;
+  /** @type {Set<import("./answer-check.js").Query>} */
+  const retriedQueries = new Set();
   for (;;) {
     try {
       return { ...(await fetchPage(queries, fixed, signal, false)), refundFailure };
     } catch (error) {
       const refusal = error instanceof RefusalError ? error : null;
       const invalidQuery = refusal?.status === 400 ? queries[refusal.queryIndex] : undefined;
-      if (invalidQuery?.parameters.measures) {
+      const exactMeasures = /other measures with measures=(.+)$/.exec(refusal?.detail ?? "")?.[1];
+      if (invalidQuery && !retriedQueries.has(invalidQuery)) {
+        retriedQueries.add(invalidQuery);
         invalidQuery.parameters.measures = null;
+      } else if (invalidQuery?.parameters.measures === null && exactMeasures !== undefined) {
+        invalidQuery.parameters.measures = exactMeasures;
       } else if (refundFailure === null) {
         const mayConcernRefunds = refusal?.lacksView || refusal?.view === REFUND_VIEW;
         refundFailure = mayConcernRefunds ? refusal : recoverFromInvalidQuery(error);
@@ -202,7 +209,7 @@ function listColumns(rows, columnNames, labelsByName, labelPrefix) {
   const rowsByCurrency = new Map(rows.map((row) => [row.currency, row]));
   const knownNames = [...labelsByName.keys()].filter(
     (name) =>
-      columnNames.includes(name) && rows.every((row) => typeof Reflect.get(row, name) === "bigint"),
+      columnNames.includes(name) && rows.every((row) => isIntegerOrNull(Reflect.get(row, name))),
   );
   const otherNames =
     knownNames.length < labelsByName.size

@@ -15,6 +15,8 @@ const DIGITS_BY_CURRENCY = new Map(
 /** @type {Map<number, Intl.NumberFormat>} */
 const decimalFormatsByScale = new Map();
 
+const NULL_TEXT = "–";
+
 const COUNT_FORMAT = new Intl.NumberFormat();
 const PERCENT_FORMAT = new Intl.NumberFormat(undefined, {
   style: "percent",
@@ -33,14 +35,15 @@ const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", ti
  * minor unit keeps the stored integer, since any decimal point would be a guess.
  * @param {string} currency
  * @param {Intl.NumberFormatOptions} [options]
- * @returns {(minorUnits: bigint) => string}
+ * @returns {(minorUnits: bigint | null) => string}
  */
 export function createMoneyFormatter(currency, options) {
   const code = currency.toUpperCase();
   const digitCount = DIGITS_BY_CURRENCY.get(code);
   if (digitCount === undefined) {
     const format = new Intl.NumberFormat(undefined, options);
-    return (minorUnits) => `${format.format(minorUnits)} minor units`;
+    return (minorUnits) =>
+      minorUnits === null ? NULL_TEXT : `${format.format(minorUnits)} minor units`;
   }
   const format = new Intl.NumberFormat(undefined, {
     style: "currency",
@@ -50,12 +53,24 @@ export function createMoneyFormatter(currency, options) {
     ...options,
   });
   // Intl formats a decimal string exactly.
-  return (minorUnits) => format.format(/** @type {`${number}`} */ (`${minorUnits}E-${digitCount}`));
+  return (minorUnits) =>
+    minorUnits === null
+      ? NULL_TEXT
+      : format.format(/** @type {`${number}`} */ (`${minorUnits}E-${digitCount}`));
 }
 
-/** @param {bigint | number} count */
+/**
+ * Returns 0 for a group without a row, and null for a measure that is NULL.
+ * @param {import("./api.js").Row | undefined} row
+ * @param {"order_count" | "gross_cents" | "refund_cents" | "net_cents"} column
+ */
+export function getMeasure(row, column) {
+  return row === undefined ? 0n : row[column];
+}
+
+/** @param {bigint | number | null} count */
 export function formatCount(count) {
-  return COUNT_FORMAT.format(count);
+  return count === null ? NULL_TEXT : COUNT_FORMAT.format(count);
 }
 
 /** @param {string} text an exact number, whose fraction keeps all its digits */
@@ -84,11 +99,13 @@ export function formatStoredValue(value, groupsDigits) {
 }
 
 /**
- * @param {bigint} part
- * @param {bigint} total
+ * @param {bigint | null} part
+ * @param {bigint | null} total
  */
 export function formatShare(part, total) {
-  return total > 0n ? PERCENT_FORMAT.format(Number((part * 1_000_000n) / total) / 1e6) : "–";
+  return part !== null && total !== null && total > 0n
+    ? PERCENT_FORMAT.format(Number((part * 1_000_000n) / total) / 1e6)
+    : NULL_TEXT;
 }
 
 /** @param {string} day such as 2027-01-05 */

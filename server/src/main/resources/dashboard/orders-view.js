@@ -4,10 +4,11 @@
  * what adds up is listed. All rows are read once, so paging outlasts the snapshot's retention.
  */
 
+import { isIntegerOrNull } from "./answer-check.js";
 import { fetchPage } from "./api.js";
 import {
   createMarketplaceQuery,
-  findOrderTime,
+  fetchCatalogAt,
   loadWithCatalog,
   ORDER_VIEW,
   REVENUE_VIEW,
@@ -19,7 +20,7 @@ import { getClaims } from "./session.js";
 import { RefusalError } from "./transport.js";
 
 /** @import { Row } from "./api.js" */
-/** @import { Catalog, Dimension } from "./catalog.js" */
+/** @import { Dimension } from "./catalog.js" */
 /** @import { Route } from "./route.js" */
 
 const PAGE_ROW_COUNT = 200;
@@ -52,7 +53,7 @@ export const ordersView = {
       const scope = { ...selectSeller(route), currency };
       const key = JSON.stringify([scope, day, snapshot]);
       if (cached?.key !== key) {
-        cached = { key, orders: await fetchOrders(catalog, scope, day, BigInt(snapshot), signal) };
+        cached = { key, orders: await fetchOrders(scope, day, BigInt(snapshot), signal) };
       }
       const { orders } = cached;
       if (orders instanceof Error) {
@@ -79,14 +80,15 @@ export const ordersView = {
 
 /**
  * Returns the rows that add up to the day's figure, or an error that no retry can change.
- * @param {Catalog} catalog
  * @param {import("./api.js").QueryParameters} scope the seller and the currency
  * @param {string} day
  * @param {bigint} snapshotId
  * @param {AbortSignal} signal
  */
-async function fetchOrders(catalog, scope, day, snapshotId, signal) {
-  const time = /** @type {Dimension} */ (findOrderTime(catalog.findRollup(ORDER_VIEW)));
+async function fetchOrders(scope, day, snapshotId, signal) {
+  const catalog = await fetchCatalogAt(snapshotId, signal);
+  catalog.requireMarketplaceView(ORDER_VIEW);
+  const time = /** @type {Dimension} */ (catalog.findOrderTime());
   const suffix = time.type === "DATE" ? "" : "T00:00:00Z";
   const parameters = {
     ...scope,
@@ -111,7 +113,7 @@ async function fetchOrders(catalog, scope, day, snapshotId, signal) {
   const rows = [allRows, allRows.filter((row) => row.status !== CANCELLED_STATUS)].find(
     (candidate) =>
       BigInt(candidate.length) === total.order_count &&
-      sumColumn(candidate, "amount_cents") === total.gross_cents,
+      sumRows(candidate, (row) => row.amount_cents) === (total.gross_cents ?? 0n),
   );
   if (rows === undefined) {
     return new Error(
@@ -127,8 +129,8 @@ async function fetchOrders(catalog, scope, day, snapshotId, signal) {
     timeColumn: time.name,
     cancelledCount,
     hasRefunds:
-      sumColumn(rows, "refund_cents") === total.refund_cents &&
-      total.gross_cents - total.refund_cents === total.net_cents,
+      sumRows(rows, (row) => row.refund_cents) === (total.refund_cents ?? 0n) &&
+      sumRows(rows, computeNetCents) === (total.net_cents ?? 0n),
     parameters: {
       ...parameters,
       status: statuses.filter((status) => status !== null),
@@ -138,30 +140,27 @@ async function fetchOrders(catalog, scope, day, snapshotId, signal) {
 }
 
 /**
- * Returns null unless every row has an integer in `column`.
+ * Skips NULL, as SUM does. Returns null if a value is absent or has another type.
  * @param {Row[]} rows
- * @param {"amount_cents" | "refund_cents"} column
+ * @param {(row: Row) => bigint | null} getValue
  */
-function sumColumn(rows, column) {
-  return rows.every((row) => typeof row[column] === "bigint")
-    ? rows.reduce((sum, row) => sum + row[column], 0n)
+function sumRows(rows, getValue) {
+  return rows.every((row) => isIntegerOrNull(getValue(row)))
+    ? rows.reduce((sum, row) => sum + (getValue(row) ?? 0n), 0n)
     : null;
+}
+
+/** @param {Row} row */
+function computeNetCents({ amount_cents, refund_cents }) {
+  return amount_cents === null ? null : amount_cents - (refund_cents ?? 0n);
 }
 
 /**
  * @param {DayOrders} orders
  * @param {Route} route
- * @param {(minorUnits: bigint) => string} formatMoney
+ * @param {(minorUnits: bigint | null) => string} formatMoney
  */
 function renderOrders({ total, rows, timeColumn, cancelledCount, hasRefunds }, route, formatMoney) {
-  /**
-   * @param {bigint} grossCents
-   * @param {bigint} refundCents
-   */
-  const formatAmounts = (grossCents, refundCents) =>
-    (hasRefunds ? [grossCents, refundCents, grossCents - refundCents] : [grossCents]).map((cents) =>
-      formatMoney(cents),
-    );
   const notes = [
     cancelledCount > 0 ? `Cancelled, and not counted: ${formatCount(cancelledCount)}.` : "",
     hasRefunds ? "" : "These rows add up to Orders and Gross. They do not give Refunded and Net.",
@@ -178,12 +177,18 @@ function renderOrders({ total, rows, timeColumn, cancelledCount, hasRefunds }, r
     [
       `Total of ${formatCount(total.order_count)}`,
       "",
-      ...formatAmounts(total.gross_cents, total.refund_cents),
+      ...(hasRefunds
+        ? [total.gross_cents, total.refund_cents, total.net_cents]
+        : [total.gross_cents]
+      ).map(formatMoney),
     ],
     ...pageRows.map((row) => [
       formatStoredValue(row.order_id, false),
       String(Reflect.get(row, timeColumn)).slice(11, 19),
-      ...formatAmounts(row.amount_cents, row.refund_cents),
+      ...(hasRefunds
+        ? [row.amount_cents, row.refund_cents, computeNetCents(row)]
+        : [row.amount_cents]
+      ).map(formatMoney),
     ]),
   ];
   renderTable("order-table", cells, "");

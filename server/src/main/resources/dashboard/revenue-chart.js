@@ -1,7 +1,13 @@
 /** The bar chart. Only the bars' heights are floating point; a tooltip formats the exact sum. */
 
 import { getElementOfType } from "./dom.js";
-import { createMoneyFormatter, formatCount, formatDay, formatShortDay } from "./format.js";
+import {
+  createMoneyFormatter,
+  formatCount,
+  formatDay,
+  formatShortDay,
+  getMeasure,
+} from "./format.js";
 
 const { Chart } = /** @type {typeof import("chart.js")} */ (Reflect.get(globalThis, "Chart"));
 const SERIES = /** @type {const} */ ([
@@ -87,9 +93,10 @@ export function renderChart(days, rows, currency, findLink) {
         title: ([item]) => formatDay(item.label),
         label: (item) => {
           const { label, column } = SERIES[item.datasetIndex];
-          return `${label}: ${formatMoney(rowsByDay.get(item.label)?.[column] ?? 0n)}`;
+          return `${label}: ${formatMoney(getMeasure(rowsByDay.get(item.label), column))}`;
         },
-        footer: ([item]) => `Orders: ${formatCount(rowsByDay.get(item.label)?.order_count ?? 0n)}`,
+        footer: ([item]) =>
+          `Orders: ${formatCount(getMeasure(rowsByDay.get(item.label), "order_count"))}`,
       },
     },
   };

@@ -16,6 +16,7 @@ import {
   formatDay,
   formatDayRange,
   formatShare,
+  getMeasure,
 } from "./format.js";
 import { renderOptions } from "./pickers.js";
 import { renderChart } from "./revenue-chart.js";
@@ -164,10 +165,10 @@ function renderTotals(total, previousTotal, range, currency) {
     ["gross", "gross_cents", formatMoney],
     ["orders", "order_count", formatCount],
   ])) {
-    const value = total?.[column] ?? 0n;
-    const previous = previousTotal?.[column] ?? 0n;
+    const value = getMeasure(total, column);
+    const previous = getMeasure(previousTotal, column);
     setTotal(id, formatValue(value));
-    if (previous <= 0n) {
+    if (value === null || previous === null || previous <= 0n) {
       setText(`${id}-change`, `${formatValue(previous)} in the ${previousDays}`);
     } else if (value >= previous) {
       setText(
@@ -183,7 +184,7 @@ function renderTotals(total, previousTotal, range, currency) {
       );
     }
   }
-  const refundCents = total?.refund_cents ?? 0n;
+  const refundCents = getMeasure(total, "refund_cents");
   setTotal("refunded", formatMoney(refundCents));
   setText("refunded-share", `${formatShare(refundCents, total?.gross_cents ?? 0n)} of gross sales`);
 }
@@ -195,7 +196,7 @@ function renderTotals(total, previousTotal, range, currency) {
  * @param {(day: string) => string | undefined} formatDayUrl
  */
 function renderDays(rows, range, currency, formatDayUrl) {
-  setText("chart-note", `${formatDayRange(range)} · by order day, UTC`);
+  setText("chart-note", `${formatDayRange(range)} · by order day`);
   const days = Array.from({ length: range.dayCount }, (_, index) => addDays(range.from, index));
   renderChart(days, rows, currency, (day) => {
     const rowIndex = rows.findIndex((row) => row.day === day);
@@ -211,7 +212,7 @@ function renderDays(rows, range, currency, formatDayUrl) {
 }
 
 /**
- * Returns the URL of a seller's orders of one day, if the table keeps its current rows.
+ * Returns the URL of a seller's orders of one day, if the node says which current rows have that day.
  * @param {Catalog} catalog
  * @param {Route} route
  * @param {string} day
@@ -257,7 +258,7 @@ function renderReasons(catalog, rows, currency) {
     return;
   }
   const formatMoney = createMoneyFormatter(currency);
-  const totalCents = rows.reduce((sum, row) => sum + row.refund_cents, 0n);
+  const totalCents = rows.reduce((sum, row) => sum + (row.refund_cents ?? 0n), 0n);
   const cells = rows.map((row) => [
     row.reason?.toString() ?? { text: "No reason given", tone: /** @type {const} */ ("muted") },
     formatCount(row.refund_count),

@@ -128,15 +128,22 @@ export async function readBody(response, mediaType, reportProgress) {
  * @param {string} mediaType
  * @param {AbortSignal} signal
  * @param {string} [body]
+ * @param {number} idleTimeoutMillis the longest time without a chunk of the response
  */
-export async function fetchBody(path, mediaType, signal, body) {
+export async function fetchBody(
+  path,
+  mediaType,
+  signal,
+  body,
+  idleTimeoutMillis = IDLE_TIMEOUT_MILLIS,
+) {
   const idle = new AbortController();
-  let timerId = setTimeout(() => idle.abort(), IDLE_TIMEOUT_MILLIS);
+  let timerId = setTimeout(() => idle.abort(), idleTimeoutMillis);
   try {
     const anySignal = AbortSignal.any([signal, idle.signal]);
     return await readBody(await sendRequest(path, mediaType, anySignal, body), mediaType, () => {
       clearTimeout(timerId);
-      timerId = setTimeout(() => idle.abort(), IDLE_TIMEOUT_MILLIS);
+      timerId = setTimeout(() => idle.abort(), idleTimeoutMillis);
     });
   } finally {
     clearTimeout(timerId);
@@ -149,8 +156,8 @@ export async function fetchBody(path, mediaType, signal, body) {
  * @param {string} [body]
  */
 export async function fetchJson(path, signal, body) {
-  const timedSignal = AbortSignal.any([signal, AbortSignal.timeout(TIMEOUT_MILLIS)]);
-  return parseJson(await (await fetchBody(path, "application/json", timedSignal, body)).text());
+  const content = await fetchBody(path, "application/json", signal, body, TIMEOUT_MILLIS);
+  return parseJson(await content.text());
 }
 
 /**

@@ -91,6 +91,22 @@ final class Browser implements AutoCloseable {
         Map.of("width", widthPixels, "height", 1000, "deviceScaleFactor", 1, "mobile", false));
   }
 
+  /** Limits this tab's downloads; -1 removes the limit. */
+  void limitDownloads(int bytesPerSecond) {
+    driver.executeCdpCommand("Network.enable", Map.of());
+    driver.executeCdpCommand(
+        "Network.emulateNetworkConditions",
+        Map.of(
+            "offline",
+            false,
+            "latency",
+            0,
+            "downloadThroughput",
+            bytesPerSecond,
+            "uploadThroughput",
+            -1));
+  }
+
   void clearCache() {
     driver.executeCdpCommand("Network.clearBrowserCache", Map.of());
   }

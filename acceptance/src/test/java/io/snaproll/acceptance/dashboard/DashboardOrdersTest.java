@@ -32,6 +32,8 @@ class DashboardOrdersTest {
   private static final String PICKERS = "&currency=USD&range=custom&from=2026-03-01&to=2026-03-31";
   private static final String MARCH_NOON = "2026-03-16T12:00:00Z";
   private static final String ROWS = "#order-table tbody tr";
+  private static final String COUNT_DAY_LINKS =
+      "return document.querySelectorAll('#day-table a').length";
   private static final String SELLER_42_ROWS =
       """
       Total of 2 $44.99 $5.00 $39.99
@@ -44,6 +46,7 @@ class DashboardOrdersTest {
   private static ApiClient admin;
   private static String seller42Token;
   private static String seller43Token;
+  private static String seller44Token;
 
   @BeforeAll
   static void startCluster() throws IOException {
@@ -59,6 +62,7 @@ class DashboardOrdersTest {
     admin = cluster.getClient(0);
     seller42Token = createSellerToken(secretFile, 42);
     seller43Token = createSellerToken(secretFile, 43);
+    seller44Token = createSellerToken(secretFile, 44);
     commitOrders(
         admin,
         formatOrder("a", 1, 42, "2026-03-16T00:00:00Z", "USD", 1_999, 500),
@@ -162,6 +166,74 @@ class DashboardOrdersTest {
     } finally {
       applyDdl(admin, "ALTER TABLE orders RENAME COLUMN placed_at TO order_time");
     }
+  }
+
+  @Test
+  void aDayHasTheRowsOfTheColumnThatItsViewReads() throws IOException {
+    applyDdl(admin, "ALTER TABLE orders ADD COLUMN shipped_at TIMESTAMPTZ");
+    // Equal amounts add up for either column.
+    commitOrders(
+        admin,
+        formatShippedOrder("expected", "2026-03-09", "2026-03-10"),
+        formatShippedOrder("other", "2026-03-10", "2026-03-11"));
+    replaceView(
+        admin, REVENUE, view -> view.replace("order_time", "COALESCE(shipped_at, order_time)"));
+    try {
+      openSeller(seller44Token);
+      assertThat(browser.runScript(COUNT_DAY_LINKS)).isEqualTo(0L);
+
+      replaceView(admin, REVENUE, view -> view.replace("order_time", "shipped_at"));
+      browser.openUrl(browser.getUrl());
+      browser.waitUntilTextContains("#net", "$");
+      openFirstDay();
+      browser.waitUntilTextContains(ROWS, "Total of 1");
+      assertThat(readOrderIds()).containsExactly("expected");
+    } finally {
+      replaceView(admin, REVENUE, view -> view);
+    }
+  }
+
+  @Test
+  void aLocalDayHasNoListOfOrders() throws IOException {
+    replaceView(admin, REVENUE, view -> view.replace("'UTC'", "'America/New_York'"));
+    try {
+      openSeller(seller43Token);
+      assertThat(browser.runScript(COUNT_DAY_LINKS)).isEqualTo(0L);
+      assertThat(browser.readText("#chart-note")).doesNotContain("UTC");
+      admin.sendWithRetries("PUT", "/v1/tags/local-day", "{}").requireStatus(201);
+    } finally {
+      replaceView(admin, REVENUE, view -> view);
+    }
+
+    // The newest definition has days in UTC, but that of the tag's snapshot has not.
+    long snapshotId = admin.queryRollup(REVENUE + "?tag=local-day").getSnapshotId();
+    browser.openUrl(
+        admin.getUrl() + "/?view=orders&day=2026-03-16&snapshot=" + snapshotId + PICKERS);
+    browser.waitUntilTextContains("#failure", "as the UTC date of a column of orders");
+    assertThat(browser.readTexts(ROWS)).isEmpty();
+  }
+
+  @Test
+  void theViewsOfAnUnknownSnapshotAreRefused() {
+    admin.getPath("/v1/views?snapshot=yesterday").requireStatus(400);
+    admin.getPath("/v1/views?snapshot=-1").requireStatus(400);
+    admin.getPath("/v1/views?snapshot=0").requireStatus(200);
+  }
+
+  @Test
+  void aDownloadMayOutlastTheRequestTimeout() {
+    openSeller(seller43Token);
+    // The day has over 30 KB, and the timeout is 8 s.
+    browser.limitDownloads(3_300);
+    openFirstDay();
+
+    browser.waitUntilTextContains(ROWS + ", #failure", " ");
+    assertThat(browser.readText(ROWS + ", #failure")).startsWith("Total of 45");
+  }
+
+  private static String formatShippedOrder(String orderId, String orderDay, String shipDay) {
+    return formatOrder(orderId, 1, 44, orderDay + "T12:00:00Z", "USD", 100, 0)
+        .replace("\"status\"", "\"shipped_at\":\"%sT12:00:00Z\",\"status\"".formatted(shipDay));
   }
 
   private static void openSeller(String token) {

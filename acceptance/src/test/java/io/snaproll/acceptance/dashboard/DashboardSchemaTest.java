@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
+import org.openqa.selenium.Keys;
 
 /** A page shows only what its answer has, while the schema changes under it. */
 class DashboardSchemaTest {
@@ -150,6 +151,51 @@ class DashboardSchemaTest {
     browser.waitUntilTextIs("#net", "$35.00");
     browser.openUrl(admin.getUrl() + FINANCE_PATH);
     browser.waitUntilTextIs(FINANCE_ROWS, USUAL_TOTALS);
+  }
+
+  @Test
+  void aSumOfNoValuesLeavesTheOtherFigures() throws IOException {
+    replaceView(REVENUE, "SUM(refund_cents)", "SUM(NULLIF(refund_cents, 700))");
+
+    openAsAnalyst("/?view=marketplace&currency=USD" + MARCH);
+    browser.waitUntilTextIs("#net, #refunded", "$35.00\n–");
+    browser.openUrl(admin.getUrl() + SELLER_PATH);
+    browser.waitUntilTextIs("#net, #refunded", "$35.00\n–");
+    browser.findElement("summary").click();
+    browser.waitUntilTextIs("#day-table tbody tr", "Mar 5, 2026 1 $42.00 – $35.00");
+    browser.openUrl(admin.getUrl() + FINANCE_PATH);
+    browser.waitUntilTextContains(FINANCE_ROWS, "USD 1 $42.00 – $35.00 $7.00");
+  }
+
+  @Test
+  void aRefusalIsNotShownForAnotherSelection() throws IOException {
+    // Only seller 42 has refunds, whose product overflows.
+    replaceView(
+        REFUNDS,
+        "AS refund_count",
+        "AS refund_count, SUM(amount_cents)::BIGINT * 100000000000000000 AS scaled");
+    commitOrders(admin, formatOrder("b", 1, 43, MARCH_NOON, "USD", 100, 0));
+    try {
+      openAsAnalyst(SELLER_PATH);
+      browser.waitUntilTextContains("#reason-table", "status 409");
+
+      browser.findElement("#seller").sendKeys(Keys.END, Keys.BACK_SPACE, "3", Keys.ENTER);
+
+      browser.waitUntilTextIs("#net", "$1.00");
+      assertThat(browser.readText("#reason-table")).contains("No refunds in this range");
+    } finally {
+      commitOrders(
+          admin, formatOrder("b", 2, 43, MARCH_NOON, "USD", 100, 0).replace("placed", "cancelled"));
+    }
+  }
+
+  @Test
+  void financeHasTheExactMeasuresOfAViewWithARenamedOneAndARatio() throws IOException {
+    replaceView(REVENUE, "AS net_cents", "AS net, SUM(amount_cents) / COUNT(*) AS mean_cents");
+
+    openAsAnalyst(FINANCE_PATH);
+
+    browser.waitUntilTextContains(FINANCE_ROWS, "USD 1 $42.00 $7.00 3,500 $7.00");
   }
 
   @Test

@@ -198,7 +198,10 @@ public final class ApiRouter {
                 "/v1/views",
                 QUERY,
                 (request, _) ->
-                    ViewEndpoint.listViews(lake.schema(), request.caller(), request.context().get())
+                    ViewEndpoint.listViews(
+                            ViewEndpoint.findSchema(request, lake, log.getState()),
+                            request.caller(),
+                            request.context().get())
                         .toFuture()),
             new Route(
                 GET,
