@@ -167,6 +167,15 @@ public final class View {
     return query.operators();
   }
 
+  /** Returns whether a join of many rows to many rows can fail the view by its limit of pairs. */
+  public boolean hasPairLimit() {
+    return operators().stream()
+        .anyMatch(
+            operator ->
+                operator.source() instanceof ViewPlan.Join join
+                    && join.budgets().maxPairCount() > 0);
+  }
+
   /** Returns the distinct tables that the view reads, as they were when it was created. */
   public List<Table> tables() {
     return query.scans().stream().map(Projection::input).distinct().toList();

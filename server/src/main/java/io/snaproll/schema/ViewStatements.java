@@ -159,6 +159,7 @@ final class ViewStatements {
           .flatMap(parent -> Stream.ofNullable(findNewest(parent.lineageId())))
           .forEach(this::requireStableParent);
       new ViewLineages(views, replacementIds).validateChange(firstViewId);
+      requireConfirmedJoins();
       if (!tables.equals(baseTables)) {
         grants.validateTableChanges(baseTables);
       }
@@ -177,6 +178,18 @@ final class ViewStatements {
         Map.copyOf(firstRowViewIdsByTableId),
         Set.copyOf(suspectPlanIds),
         nextViewId);
+  }
+
+  /** Below feature level 5, a replacement can switch before its join's failure is reported. */
+  private void requireConfirmedJoins() {
+    for (DeclaredView view : views) {
+      if (view.id() >= firstViewId
+          && replacementIds.contains(view.id())
+          && view.compileView().hasPairLimit()) {
+        script.requireRelease5Rules(
+            "replacing view %s, which joins many rows to many rows,".formatted(view));
+      }
+    }
   }
 
   /**

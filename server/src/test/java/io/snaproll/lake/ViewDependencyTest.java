@@ -228,6 +228,28 @@ class ViewDependencyTest {
     assertThat(log.catalog.findReadSchema(taggedId, true).sellerViews()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REFRESH MATERIALIZED VIEW pairs",
+        "ALTER TABLE refunds ALTER refunded TYPE BIGINT",
+        "CREATE OR REPLACE VIEW revenue AS SELECT COUNT(*) AS n FROM orders a JOIN orders b USING"
+            + " (sku)"
+      })
+  void replacesAJoinThatCanExceedItsPairLimitOnlyFromFeatureLevel5(String replacement) {
+    String pairs =
+        "CREATE VIEW pairs AS SELECT MAX(refunded + cents) AS most FROM orders JOIN refunds USING"
+            + " (v)";
+    log = new SchemaLog(SCHEMA + COSTS, 4);
+    applyChange(pairs);
+    applyChange("REFRESH MATERIALIZED VIEW costs");
+
+    assertRefused(replacement, "run snaproll upgrade");
+
+    log = new SchemaLog(SCHEMA + pairs, 5);
+    applyChange(replacement);
+  }
+
   @Test
   void aDroppedTableMakesNoTableASellersOne() {
     applyChange(OFFERS);

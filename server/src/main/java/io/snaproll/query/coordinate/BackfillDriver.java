@@ -20,7 +20,7 @@ import io.snaproll.rollup.replica.DiskReserve;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.Trigger;
 import io.snaproll.schema.Schema;
-import io.snaproll.schema.ViewPlan;
+import io.snaproll.schema.View;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -160,11 +160,7 @@ public final class BackfillDriver {
         versions.listActiveBackfills().stream()
             .filter(other -> other.schemaVersion() == backfill.schemaVersion())
             .flatMap(other -> versions.getLatest().findView(other.viewId()).stream())
-            .flatMap(view -> view.operators().stream())
-            .anyMatch(
-                operator ->
-                    operator.source() instanceof ViewPlan.Join join
-                        && join.budgets().maxPairCount() > 0);
+            .anyMatch(View::hasPairLimit);
     return new BackfillPacer(
         backfill.stepCount(),
         multipliesRows ? log.getState().getLatest().totalRowCount() + 1 : backfill.stepCount());
