@@ -2,6 +2,7 @@ package io.snaproll.lake;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.snaproll.schema.Grant;
 import java.util.ArrayList;
@@ -77,12 +78,17 @@ final class DdlModel {
     return copy;
   }
 
-  /** Returns whether the parent of some view has failed, which PostgreSQL has no rule for. */
-  boolean hasOrphan() {
-    List<Integer> lineages = newestByName.values().stream().map(Definition::lineageNumber).toList();
-    return newestByName.values().stream()
-        .map(Definition::parentLineageNumber)
-        .anyMatch(parent -> parent != null && !lineages.contains(parent));
+  /** Returns the views of which an ancestor has failed, which PostgreSQL has no rule for. */
+  List<String> listOrphanNames() {
+    return List.copyOf(Maps.filterValues(newestByName, this::isOrphan).keySet());
+  }
+
+  private boolean isOrphan(Definition definition) {
+    Integer parentLineageNumber = definition.parentLineageNumber;
+    return parentLineageNumber != null
+        && newestByName.values().stream()
+            .filter(parent -> parent.lineageNumber == parentLineageNumber)
+            .allMatch(this::isOrphan);
   }
 
   String drawStatement() {

@@ -96,14 +96,15 @@ class RandomDdlTest {
       return;
     }
     steps.add(ddl + "; -- version " + log.getSchema().version());
-    // An orphan still reads the columns of its failed parent, so CASCADE may drop it.
-    boolean mayDropOrphan = model.hasOrphan() && ddl.contains("CASCADE, ADD");
     model = changed;
     Map<String, Definition> newestByName = new HashMap<>();
     listPresentViews()
         .forEach(view -> newestByName.put(view.name(), getDefinition(view.declaration())));
-    if (mayDropOrphan) {
-      model.newestByName.keySet().retainAll(newestByName.keySet());
+    // An orphan still reads the columns of its failed parent, so CASCADE may drop it.
+    if (ddl.contains("CASCADE, ADD")) {
+      model.listOrphanNames().stream()
+          .filter(name -> !newestByName.containsKey(name))
+          .forEach(model.newestByName::remove);
     }
     assertThat(newestByName).as("newest definitions").isEqualTo(model.newestByName);
     checkSupersededGrants(before);
