@@ -11,7 +11,7 @@ import io.snaproll.lake.Backfill;
  *
  * <p>In a join of many rows to many rows, even that step may have too many pairs. Such a scan
  * starts with a shorter one, and stays below the shortest while it would take over {@link
- * #MAX_SHORTENED_LATENCY_MILLIS}.
+ * #MAX_SHORTENED_LATENCY_MILLIS}, or a multiple of that first step's latency if that is longer.
  */
 final class BackfillPacer {
   /** The other views wait this long behind the steps. */
@@ -20,13 +20,18 @@ final class BackfillPacer {
   /** Beyond it, ingestion would hold the events. */
   static final long MAX_LATENCY_MILLIS = 700;
 
-  /** Far above the latency of a loaded cluster, which must not shorten the steps to single rows. */
+  /** Far above the usual latency of a loaded cluster. */
   static final long MAX_SHORTENED_LATENCY_MILLIS = 1_500;
 
   /** The last step has one rank, so that it is visible as soon as any commit. */
   static final long LAST_STEP_POSITION = Backfill.END_POSITION - 1;
 
   private static final int MAX_GROWTH = 2;
+
+  /** The latency that other work causes varies by about this factor. */
+  private static final int LOAD_VARIATION_FACTOR = 3;
+
+  private static final long MAX_LOAD_VARIATION_MILLIS = 5_000;
 
   private final long minLength;
   private final long firstLength;
@@ -35,6 +40,9 @@ final class BackfillPacer {
 
   /** That of the last shortest step, or of any later step that was faster. */
   private long baseLatencyMillis;
+
+  /** That of the last step of {@link #firstLength}, which no shorter step could reduce. */
+  private long loadLatencyMillis;
 
   BackfillPacer(int maxStepCount) {
     this(maxStepCount, maxStepCount);
@@ -67,7 +75,15 @@ final class BackfillPacer {
           stepLength <= minLength ? latencyMillis : Math.min(baseLatencyMillis, latencyMillis);
       long targetMillis = Math.min(baseLatencyMillis + TARGET_LATENCY_MILLIS, MAX_LATENCY_MILLIS);
       long fittingLength = stepLength * targetMillis / Math.max(1, latencyMillis);
-      long shortenedLength = stepLength * MAX_SHORTENED_LATENCY_MILLIS / Math.max(1, latencyMillis);
+      if (stepLength <= firstLength) {
+        loadLatencyMillis = latencyMillis;
+      }
+      long shortenedTargetMillis =
+          Math.clamp(
+              LOAD_VARIATION_FACTOR * loadLatencyMillis,
+              MAX_SHORTENED_LATENCY_MILLIS,
+              loadLatencyMillis + MAX_LOAD_VARIATION_MILLIS);
+      long shortenedLength = stepLength * shortenedTargetMillis / Math.max(1, latencyMillis);
       long lowerLimit =
           phaseIndex == 0 ? Math.clamp(shortenedLength, firstLength, minLength) : minLength;
       length = Math.min(Math.max(fittingLength, lowerLimit), MAX_GROWTH * length);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.snaproll.lake.Backfill;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -81,6 +82,23 @@ final class BackfillPacerTest {
 
     assertThat(runBackfill(new BackfillPacer(stepCount, rowCount), 800, _ -> 0))
         .hasSizeLessThan(2 * stepCount + 20);
+  }
+
+  @Test
+  void scanOfFewPairsLeavesSingleRowsWhileOtherViewsDelayEachCommit() {
+    int rowCount = 60_000;
+    for (int seed = 0; seed < 100; seed++) {
+      Random random = new Random(seed);
+      BackfillPacer pacer = new BackfillPacer(Backfill.computeStepCount(rowCount), rowCount);
+      int stepCount = 0;
+      for (long position = 0, end; position < Backfill.PHASE_LENGTH; position = end) {
+        end = pacer.chooseEndPosition(position);
+        pacer.recordStep(position, end, random.nextLong(2_000, 8_000));
+        stepCount++;
+      }
+
+      assertThat(stepCount).as("seed=%d", seed).isLessThan(100);
+    }
   }
 
   /** Returns each step's latency, given the time of a whole phase at the speed of a position. */
