@@ -67,7 +67,10 @@ final class ViewSelection {
 
   private void addView(Schema schema, View view) {
     ViewDefect defect = schema.findDefect(view.id(), schema.getGrant(view));
-    if (defect != null && defect.isTemporary()) {
+    // Current rows with a dropped column have no wrong value: only reads of that column are
+    // refused.
+    if (defect != null
+        && (defect.isTemporary() || defect.kind() == ViewDefect.Kind.DROPPED_COLUMN)) {
       omissions.add("%s: not compared: %s".formatted(view, defect.message()));
     } else if (defect != null) {
       defects.add("%s: %s".formatted(view, defect.message()));

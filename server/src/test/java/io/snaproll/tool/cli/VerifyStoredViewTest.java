@@ -163,6 +163,28 @@ final class VerifyStoredViewTest {
   }
 
   @Test
+  void currentRowsWhoseReplacementFailedMakeTheResultIncomplete() throws Exception {
+    applyChange(
+        SchemaDefinition.capture(
+            getSchema(),
+            "CREATE TABLE visits (id INT PRIMARY KEY, version INT NOT NULL, seller_id INT NOT NULL,"
+                + " day DATE NOT NULL, note TEXT) WITH (version_column = 'version',"
+                + " time_column = 'day', sort_columns = 'seller_id')"));
+    Schema schema = getSchema();
+    var change = SchemaDefinition.capture(schema, "ALTER TABLE visits DROP note");
+    int replacementId = schema.views().getLast().id() + 1;
+    cluster.proposer().propose(Command.ChangeSchema.create(schema, change, 2), _ -> {});
+    commit(cluster, new Command.ReportBackfill(replacementId, 0, "the disk is full"));
+    long snapshotId = node.commitLines("{\"id\": 3, \"version\": 2, \"_deleted\": true}");
+    node.waitUntilVisible(snapshotId);
+
+    CommandResult result = runVerify("--snapshot", snapshotId);
+
+    assertThat(result.exitCode()).as("%s", result).isEqualTo(2);
+    assertThat(result.out()).contains("visits: not compared", "apply REFRESH", "INCOMPLETE");
+  }
+
+  @Test
   void namesOnlyTheViewsThatNeedATranslation() throws Exception {
     applyChange(
         SchemaDefinition.capture(
