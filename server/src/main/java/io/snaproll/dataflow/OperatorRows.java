@@ -8,6 +8,7 @@ import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.SharedFlow;
 import io.snaproll.schema.View;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +53,8 @@ final class OperatorRows {
     rows = new RowBatch(operator.rows());
   }
 
-  void setBudget(PairBudget joinBudget) {
-    budget = joinBudget;
+  void setBudget(PairBudget operatorBudget) {
+    budget = operatorBudget;
   }
 
   boolean readsColumn(int columnIndex) {
@@ -89,14 +90,15 @@ final class OperatorRows {
    * Passes the rows on until {@link OperatorOutput#shouldYield}, and returns whether none is left.
    * No row may be added in between.
    */
-  boolean resumeFlows(OperatorOutput output) {
+  boolean resumeFlows(OperatorOutput output) throws IOException {
     for (; flowIndex < flows.size(); flowIndex++, rowIndex = 0) {
       while (rowIndex < weights.size()) {
         if (output.shouldYield()) {
           return false;
         }
+        boolean isFirstPart = remainingWeight == 0;
         appendRow(flows.get(flowIndex), contributions[flowIndex], output);
-        if (remainingWeight != 0 && budget != null && !budget.tryAddWeightPart(output)) {
+        if (isFirstPart && remainingWeight != 0 && !tryAddRemainingParts(output)) {
           remainingWeight = 0;
         }
         rowIndex += remainingWeight == 0 ? 1 : 0;
@@ -108,6 +110,13 @@ final class OperatorRows {
     sizeBytes = 0;
     flowIndex = 0;
     return true;
+  }
+
+  /** Counts them after the first, so that a row beyond the budget emits no other. */
+  private boolean tryAddRemainingParts(OperatorOutput output) throws IOException {
+    long partWeight = weights.getLong(rowIndex) - remainingWeight;
+    return budget == null
+        || budget.tryAddWeightParts(Math.ceilDiv(remainingWeight, partWeight), output);
   }
 
   private void appendRow(SharedFlow flow, Contribution contribution, OperatorOutput output) {

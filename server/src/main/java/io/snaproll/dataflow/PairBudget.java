@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>From plan version 2 it counts only what delays the snapshot. So equal rows count once, and a
  * restatement that can pause counts nothing. The weights have a far higher limit of their own,
- * which keeps their sums within 64 bits.
+ * which keeps their sums within 64 bits. Any later operator may receive such a weight, so every
+ * operator of that version has a budget, if only for {@link #tryAddWeightParts}.
  */
 final class PairBudget {
   private static final byte[] EXCEEDED_VALUE = {1};
@@ -34,6 +35,9 @@ final class PairBudget {
   /** Weights take no time, so a backfill's steps do not follow them. */
   private static final long STEP_WEIGHT_FACTOR = 1 << 10;
 
+  /** Each part is a change of its own, so it delays the snapshot like a pair. */
+  private static final long MAX_WEIGHT_PART_COUNT = 1 << 23;
+
   /** {@code joinId} is null in plan version 1, whose joins of two arrangements share a budget. */
   record Id(int leftId, int rightId, long maxPairCount, @Nullable Integer joinId) {
     static Id ofJoin(ViewPlan.Join join, boolean limitsOnlyDelay) {
@@ -42,6 +46,11 @@ final class PairBudget {
           join.rightId(),
           join.budgets().maxPairCount(),
           limitsOnlyDelay ? join.id() : null);
+    }
+
+    /** The operators with this one input share it. Only for plan version 2. */
+    static Id ofArrangement(int arrangementId) {
+      return new Id(arrangementId, arrangementId, 0, arrangementId);
     }
   }
 
@@ -59,6 +68,7 @@ final class PairBudget {
   private State state = State.UNREAD;
   private long remainingPairCount;
   private long remainingWeight;
+  private long remainingPartCount;
 
   PairBudget(PageStore store, Id id) {
     this.store = store;
@@ -85,7 +95,9 @@ final class PairBudget {
   }
 
   void beginSnapshot(RestatementSchedule schedule) {
-    boolean isStep = limitsOnlyDelay && schedule.hasBackfillStep(views.iterator().next());
+    remainingPartCount = MAX_WEIGHT_PART_COUNT;
+    boolean isStep =
+        limitsOnlyDelay && maxPairCount > 0 && schedule.hasBackfillStep(views.iterator().next());
     remainingPairCount = LongMath.saturatedMultiply(maxPairCount, isStep ? STEP_PAIR_FACTOR : 1);
     remainingWeight =
         LongMath.saturatedMultiply(maxPairCount, WEIGHT_FACTOR * (isStep ? STEP_WEIGHT_FACTOR : 1));
@@ -106,9 +118,23 @@ final class PairBudget {
         : trySpend(Math.max(MIN_PAIR_COST, count), 0, output);
   }
 
-  /** Counts a further part of a weight, whose product with an addend exceeds 64 bits. */
-  boolean tryAddWeightPart(OperatorOutput output) {
-    return !limitsOnlyDelay || trySpend(1, 0, output);
+  /**
+   * Counts the further parts of a weight whose product with an addend exceeds 64 bits. Returns
+   * false if they exceed the budget.
+   */
+  boolean tryAddWeightParts(long partCount, OperatorOutput output) throws IOException {
+    if (!limitsOnlyDelay) {
+      return true;
+    }
+    if (isExceeded()) {
+      return false;
+    }
+    if (partCount > remainingPartCount) {
+      failViews(output);
+      return false;
+    }
+    remainingPartCount -= partCount;
+    return true;
   }
 
   private boolean trySpend(long pairCount, long weight, OperatorOutput output) {
@@ -120,9 +146,13 @@ final class PairBudget {
       remainingWeight -= weight;
       return true;
     }
+    failViews(output);
+    return false;
+  }
+
+  private void failViews(OperatorOutput output) {
     state = State.EXCEEDED;
     store.putValue(key, EXCEEDED_VALUE);
     views.forEach(view -> output.appendViewError(view, ViewError.JOIN_BUDGET, 1));
-    return false;
   }
 }

@@ -177,6 +177,9 @@ public final class Stage {
             SharedFlow.listDistinct(
                 views, view -> operatorsByView.getOrDefault(view, operator).flows()));
     ArrangementUpdater first = getUpdater(operator.inputs().getFirst());
+    if (operator.limitsOnlyDelay() && !(operator.source() instanceof ViewPlan.Join)) {
+      addBudget(PairBudget.Id.ofArrangement(first.getArrangementId()), rows);
+    }
     if (operator.source() instanceof ViewPlan.Join join) {
       addJoin(join, rows, first, getUpdater(operator.inputs().getLast()));
     } else if (operator.source() instanceof ViewPlan.Rank rank) {
@@ -188,7 +191,12 @@ public final class Stage {
 
   private void addJoin(
       ViewPlan.Join join, OperatorRows rows, ArrangementUpdater left, ArrangementUpdater right) {
-    PairBudget budget = findBudget(join, rows);
+    boolean limitsPairs = join.budgets().maxPairCount() > 0;
+    PairBudget.Id budgetId = PairBudget.Id.ofJoin(join, rows.operator.limitsOnlyDelay());
+    if (limitsPairs || rows.operator.limitsOnlyDelay()) {
+      addBudget(budgetId, rows);
+    }
+    PairBudget budget = limitsPairs ? budgets.get(budgetId) : null;
     List<DeferredKeys> deferredKeys =
         List.of(createDeferredKeys(join, left, right), createDeferredKeys(join, right, left));
     for (int i = 0; i < 2; i++) {
@@ -227,17 +235,10 @@ public final class Stage {
         });
   }
 
-  private @Nullable PairBudget findBudget(ViewPlan.Join join, OperatorRows rows) {
-    if (join.budgets().maxPairCount() == 0) {
-      return null;
-    }
-    PairBudget budget =
-        budgets.computeIfAbsent(
-            PairBudget.Id.ofJoin(join, rows.operator.limitsOnlyDelay()),
-            id -> new PairBudget(pages.store, id));
+  private void addBudget(PairBudget.Id id, OperatorRows rows) {
+    PairBudget budget = budgets.computeIfAbsent(id, _ -> new PairBudget(pages.store, id));
     budget.addViews(rows.views);
     rows.setBudget(budget);
-    return budget;
   }
 
   private void closeBatch() {

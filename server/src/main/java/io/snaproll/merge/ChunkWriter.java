@@ -83,18 +83,19 @@ final class ChunkWriter implements OperatorOutput {
 
   @Override
   public long append(View view, Projection projection, Contribution contribution, long weight) {
+    Arrangement target = projection.findTarget();
+    // The parts count toward a stored budget, so they must not depend on publishing.
+    long appendedWeight =
+        target == null && Math.abs(weight) > 1
+            ? Long.signum(weight) * contribution.multiplyAddends(Math.abs(weight))
+            : weight;
     if (!publishing) {
       recordInput(TYPICAL_CHANGE_BYTES);
-      return weight;
+      return appendedWeight;
     }
-    Arrangement target = projection.findTarget();
-    long appendedWeight = weight;
     if (target != null) {
       recordInput(rowChanges.append(target, contribution, weight));
     } else {
-      if (Math.abs(weight) > 1) {
-        appendedWeight = Long.signum(weight) * contribution.multiplyAddends(Math.abs(weight));
-      }
       recordInput(changes.append(view, contribution, weight < 0));
     }
     finishFullChunk();

@@ -40,6 +40,7 @@ final class DataflowRunner implements OperatorOutput, RestatementSchedule {
   boolean isScanning;
   boolean hasBackfillStep;
   long stepPairCount;
+  long maxPartWeight = Long.MAX_VALUE;
   private final Schema schema;
   private final Stage.Sizes sizes;
   private final int chunkBytes;
@@ -174,7 +175,8 @@ final class DataflowRunner implements OperatorOutput, RestatementSchedule {
       }
       return weight;
     }
-    long part = Math.abs(weight) == 3 ? weight / 3 : weight;
+    long part =
+        Math.abs(weight) == 3 ? weight / 3 : Math.clamp(weight, -maxPartWeight, maxPartWeight);
     PlanModel.addSums(
         cellsByViewId.computeIfAbsent(view.id(), _ -> new HashMap<>()),
         key,

@@ -166,6 +166,53 @@ class PairLimitTest {
     assertThat(outcomes).as("the failure in one batch and in many").containsOnly(false);
   }
 
+  @Test
+  @ExpectedFailure("the failure after a correction of 4 rows")
+  void correctionOfFewLongRowsIsRestated() throws IOException {
+    DataflowRunner runner = createRunnerWithLongLabels();
+    List<RowChange> changes = new ArrayList<>();
+    for (long id = 0; id < 4; id++) {
+      changes.add(createLabel(id, "t".repeat(70), -1));
+      changes.add(createLabel(id, "u".repeat(70), 1));
+    }
+
+    runner.applySnapshot(changes);
+
+    assertThat(hasFailed(runner, 0)).as("the failure after a correction of 4 rows").isFalse();
+  }
+
+  @Test
+  @ExpectedFailure("the pairs of one snapshot")
+  void longTextBesideSeveralRowsIsRestatedInSteps() throws IOException {
+    DataflowRunner runner = createRunnerWithLongLabels();
+    runner.calls.clear();
+
+    runner.applySnapshot(List.of(createLabel(16, "t".repeat(6_400), 1)));
+
+    assertThat(runner.calls.size()).as("the pairs of one snapshot").isLessThan(50);
+  }
+
+  /** One key has 16 rows of b, which fill several pages, and 500 rows of a. */
+  private static DataflowRunner createRunnerWithLongLabels() throws IOException {
+    DataflowRunner runner =
+        createRunner(
+            ViewPlan.CURRENT_VERSION,
+            "CREATE MATERIALIZED VIEW names WITH (restatement_budget = '4096') AS"
+                + " SELECT b.t, SUM(a.y) AS total FROM a JOIN b USING (x) GROUP BY 1;");
+    runner.applySnapshot(
+        LongStream.range(0, 16).mapToObj(id -> createLabel(id, "t".repeat(70), 1)).toList());
+    for (int id = 0; id < 500; id += 100) {
+      runner.applySnapshot(createRows(0, id, id + 100));
+    }
+    runner.finishRestatements();
+    assertThat(hasFailed(runner, 0)).isFalse();
+    return runner;
+  }
+
+  private static RowChange createLabel(long id, String prefix, int weight) {
+    return new RowChange(1, List.of(id, 1L, 1L, 1L, 1L, prefix + id), weight);
+  }
+
   private static boolean hasFailed(DataflowRunner runner, int viewId) {
     return runner.countErrors(viewId, ViewError.JOIN_BUDGET) != 0;
   }
