@@ -77,6 +77,9 @@ final class PostgresTypes {
   private static final Pattern PADDING_INSENSITIVE_PATTERN =
       Pattern.compile("(?s)(.*[^ _%\\\\])?%+");
 
+  /** The parser expands a simple CASE into equalities, whose source starts at its keyword. */
+  private static final Pattern SIMPLE_CASE_PATTERN = Pattern.compile("(?i)case\\b");
+
   private final TermCompiler terms;
   private final IdentityHashMap<Relation, List<Type>> typesByRelation = new IdentityHashMap<>();
   private final Set<String> differences = new LinkedHashSet<>();
@@ -326,7 +329,12 @@ final class PostgresTypes {
     /** Beside a CHAR(n), a {@code varchar} loses its trailing spaces, and so does a list of IN. */
     private boolean isComparedDifferently(Call comparison, Expression operand, Type type) {
       if (type == Type.UNKNOWN) {
-        return false;
+        // The literal subject of a simple CASE is a text, which keeps its trailing spaces.
+        return comparison.operator() == Operator.EQUAL
+            && operand.equals(comparison.getOperand(0))
+            && operand instanceof StringLiteral(String text)
+            && text.endsWith(" ")
+            && SIMPLE_CASE_PATTERN.matcher(comparison.getSource()).lookingAt();
       }
       if (Expressions.isConstant(operand)) {
         return (type == Type.VARCHAR || comparison.operator() == Operator.IN)

@@ -145,15 +145,17 @@ final class SubqueryBinder {
 
   /** As a key, a literal is a column, which no longer takes the type of the other operand. */
   private Expression adaptLiteral(Expression key, Expression other, List<Field> fields) {
-    return key instanceof StringLiteral(String text)
-            && text.endsWith(" ")
-            && other instanceof Slot(int index)
-            && fields.get(index).textType().isChar()
-            && !terms.applyFormerRule(
-                "the comparison of %s with a CHAR(n) of the enclosing query"
-                    .formatted(key.getSource()))
-        ? new StringLiteral(TextFunctions.trimPadding(text))
-        : key;
+    if (key instanceof StringLiteral(String text)
+        && text.endsWith(" ")
+        && other instanceof Slot(int index)
+        && fields.get(index).textType().isChar()
+        && !terms.applyFormerRule(
+            "the comparison of %s with a CHAR(n) of the enclosing query"
+                .formatted(key.getSource()))) {
+      terms.markUnportable(); // DuckDB compares the padding.
+      return new StringLiteral(TextFunctions.trimPadding(text));
+    }
+    return key;
   }
 
   private KeyedRows joinOuterValues(Relation inner, List<Expression> conditions) {
@@ -232,6 +234,9 @@ final class SubqueryBinder {
     Subquery subquery = bindSubquery(node);
     if (subquery.countOutputs() != 1) {
       throw new SchemaException("the subquery " + node.getSource() + " must have one column");
+    }
+    if (!subquery.outerKeys().isEmpty() && getQuery(node).findHavingTest() != null) {
+      terms.markUnportable(); // DuckDB can return NULL for an enclosing row without a match.
     }
     return subquery;
   }

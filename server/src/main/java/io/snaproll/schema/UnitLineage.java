@@ -1,5 +1,6 @@
 package io.snaproll.schema;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -11,7 +12,7 @@ import io.snaproll.schema.syntax.Expression.Call;
 import io.snaproll.schema.syntax.Expression.Slot;
 import io.snaproll.schema.syntax.Expression.StringLiteral;
 import io.snaproll.schema.syntax.Operator;
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,7 +20,6 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -32,13 +32,42 @@ import org.jspecify.annotations.Nullable;
  * is constructed, which needs the stack of a {@link CompilerThread}.
  */
 final class UnitLineage {
+  /** The evidence for a unit. A sum has the last of its terms' kinds. */
+  private enum Kind {
+    /** A numeric dimension, which may as well be a quantity or a rate. */
+    DIMENSION,
+    AMOUNT,
+    /** A converted amount that is multiplied or divided by a {@link #DIMENSION}. */
+    SCALED,
+    /** It also depends on a number of no declared unit, so a view's unit column overrides it. */
+    PARTIAL
+  }
+
   /**
    * The expressions that give the unit of an amount in its row; a text literal if all rows have the
    * same. None is left once the unit's column is dropped.
    */
-  private record Unit(Set<Expression> values) {
+  private record Unit(Set<Expression> values, Kind kind) {
+    Unit withValues(Set<Expression> otherValues) {
+      return new Unit(otherValues, kind);
+    }
+
+    Unit withMinimumKind(Kind minimum) {
+      return new Unit(values, Comparators.max(kind, minimum));
+    }
+
+    boolean hasColumn() {
+      return !values.stream().allMatch(StringLiteral.class::isInstance);
+    }
+
+    /** Returns whether its product with a dimension keeps this unit. */
+    boolean isScalable() {
+      return isConstant() && (kind == Kind.AMOUNT || kind == Kind.SCALED);
+    }
+
     Unit intersect(Unit other) {
-      return new Unit(Set.copyOf(Sets.intersection(values, other.values)));
+      return withValues(Set.copyOf(Sets.intersection(values, other.values)))
+          .withMinimumKind(other.kind);
     }
 
     boolean isConstant() {
@@ -53,9 +82,12 @@ final class UnitLineage {
           result.add(new Slot(i));
         }
       }
-      return new Unit(result);
+      return withValues(result);
     }
   }
+
+  private static final Set<Operator> PRODUCT_OPERATORS =
+      Set.of(Operator.MULTIPLY, Operator.DIVIDE, Operator.SCALE_AMOUNT);
 
   private final IdentityHashMap<Relation, ViewDeclaration> parents = new IdentityHashMap<>();
   private final IdentityHashMap<ViewDeclaration, UnitLineage> ancestors;
@@ -82,12 +114,20 @@ final class UnitLineage {
     unitColumnIndex =
         resolveUnitColumn(outputs, optionIndex < 0 ? -1 : dimensions.get(optionIndex));
     if (unitColumnIndex >= 0) {
-      BitSet amounts = outputs.findAmounts();
+      Slot unitColumn = new Slot(unitColumnIndex);
+      Unit rowUnit = new Unit(Set.of(unitColumn), Kind.AMOUNT);
+      outputUnits.replaceAll(
+          (_, unit) ->
+              unit.kind() == Kind.PARTIAL
+                      && (unit.isConstant() || unit.values().contains(unitColumn))
+                  ? rowUnit
+                  : unit);
+      outputs.findAmounts().stream().forEach(index -> outputUnits.putIfAbsent(index, rowUnit));
       if (optionIndex >= 0) {
-        amounts.or(outputs.findDimensionAmounts());
+        Unit unit = new Unit(rowUnit.values(), Kind.DIMENSION);
+        outputs.findDimensionAmounts().stream()
+            .forEach(index -> outputUnits.putIfAbsent(index, unit));
       }
-      Unit unit = new Unit(Set.of(new Slot(unitColumnIndex)));
-      amounts.stream().forEach(index -> outputUnits.putIfAbsent(index, unit));
       outputUnits.remove(unitColumnIndex);
     }
   }
@@ -168,9 +208,15 @@ final class UnitLineage {
       case Relation.Join join -> findJoinedUnits(join);
       case Relation.Union union -> {
         Map<Integer, Unit> units = new HashMap<>();
-        for (Relation input : union.inputs()) {
-          findUnits(input).forEach((index, unit) -> units.merge(index, unit, Unit::intersect));
+        List<Map<Integer, Unit>> inputs = union.inputs().stream().map(this::findUnits).toList();
+        for (Map<Integer, Unit> input : inputs) {
+          input.forEach((index, unit) -> units.merge(index, unit, Unit::intersect));
         }
+        units.replaceAll(
+            (index, unit) ->
+                inputs.stream().allMatch(input -> input.containsKey(index))
+                    ? unit
+                    : unit.withMinimumKind(Kind.PARTIAL));
         yield units;
       }
     };
@@ -209,7 +255,7 @@ final class UnitLineage {
       Unit unit =
           findUnit(aggregate == null ? keys.get(i) : aggregate.argument().expression(), inputUnits);
       if (unit != null && (aggregate == null || !aggregate.isCount())) {
-        units.put(i, unit.project(keys));
+        units.put(i, (aggregate == null ? unit : unit.withMinimumKind(Kind.AMOUNT)).project(keys));
         if (aggregate != null && unit.project(keys).values().isEmpty()) {
           addViolation(aggregate.field().name());
         }
@@ -226,7 +272,7 @@ final class UnitLineage {
             (index, unit) ->
                 rightUnits.put(
                     offset + index,
-                    new Unit(
+                    unit.withValues(
                         unit.values().stream()
                             .map(value -> Expressions.shiftSlots(value, offset))
                             .collect(Collectors.toSet()))));
@@ -247,7 +293,7 @@ final class UnitLineage {
               .filter(pair -> pair.stream().allMatch(Slot.class::isInstance))
               .filter(pair -> pair.stream().anyMatch(unit.values()::contains))
               .forEach(pair -> values.add(new Call(Operator.COALESCE, pair, "")));
-          return new Unit(values);
+          return unit.withValues(values);
         });
     return units;
   }
@@ -256,7 +302,8 @@ final class UnitLineage {
       Map<Integer, Unit> units, Relation row, Term condition) {
     Equalities equalities = findEqualities(row, condition);
     return Map.copyOf(
-        Maps.transformValues(units, unit -> new Unit(equalities.findEqualValues(unit.values()))));
+        Maps.transformValues(
+            units, unit -> unit.withValues(equalities.findEqualValues(unit.values()))));
   }
 
   private static Equalities findEqualities(Relation row, Term condition) {
@@ -268,20 +315,71 @@ final class UnitLineage {
     if (!(value instanceof Call call)) {
       return value instanceof Slot(int index) ? columnUnits.get(index) : null;
     }
-    List<Unit> units =
-        call.operands().stream()
-            .map(operand -> findUnit(operand, columnUnits))
-            .filter(Objects::nonNull)
-            .toList();
-    if (call.operator() == Operator.CONVERT_UNIT) {
-      return new Unit(Set.of(call.getOperand(2)));
+    List<Unit> units = new ArrayList<>();
+    boolean hasUndeclaredOperand = false;
+    for (int i = 0; i < call.operands().size(); i++) {
+      Unit unit = findUnit(call.getOperand(i), columnUnits);
+      if (unit != null) {
+        units.add(unit);
+      } else if (!isConditionOrFactor(call, i) && !Expressions.isConstant(call.getOperand(i))) {
+        hasUndeclaredOperand = true;
+      }
     }
-    if (call.operator() == Operator.SCALE_AMOUNT) {
-      return findUnit(call.getOperand(0), columnUnits);
+    if (call.operator() == Operator.CONVERT_UNIT) {
+      return new Unit(Set.of(call.getOperand(2)), Kind.AMOUNT);
     }
     if (units.isEmpty() || call.operator().isCondition()) {
       return null;
     }
+    Unit unit =
+        units.size() == 2 && PRODUCT_OPERATORS.contains(call.operator())
+            ? findProductUnit(call, units.getFirst(), units.getLast())
+            : findCommonUnit(call, units);
+    return hasUndeclaredOperand ? unit.withMinimumKind(Kind.PARTIAL) : unit;
+  }
+
+  private static boolean isConditionOrFactor(Call call, int operandIndex) {
+    return switch (call.operator()) {
+      case CASE -> operandIndex % 2 == 0 && operandIndex < call.operands().size() - 1;
+      case SCALE_AMOUNT -> operandIndex == 1;
+      default -> false;
+    };
+  }
+
+  /** A product or a quotient adds nothing, so its operands may have different units. */
+  private Unit findProductUnit(Call call, Unit left, Unit right) {
+    boolean hasCommonUnit = !left.intersect(right).values().isEmpty();
+    if (right.kind() == Kind.DIMENSION) {
+      if (left.isScalable() && !hasCommonUnit) {
+        return left.withMinimumKind(Kind.SCALED);
+      }
+      if (call.operator() == Operator.SCALE_AMOUNT) {
+        return left;
+      }
+    }
+    if (left.kind() == Kind.DIMENSION
+        && right.isScalable()
+        && !hasCommonUnit
+        && call.operator() == Operator.MULTIPLY) {
+      return right.withMinimumKind(Kind.SCALED);
+    }
+    if (!hasCommonUnit && left.hasColumn() != right.hasColumn()) {
+      Unit constant = left.hasColumn() ? right : left;
+      if (constant.isConstant()) {
+        return (left.hasColumn() ? left : right).withMinimumKind(Kind.AMOUNT);
+      }
+    }
+    Unit common = findCommonUnit(call, List.of(left, right));
+    if (call.operator() != Operator.DIVIDE || !common.isConstant()) {
+      return common;
+    }
+    // The constant cancels: cents * usd / usd has the unit of cents, and usd / usd has none.
+    return left.kind() == Kind.SCALED && right.kind() != Kind.SCALED
+        ? common.withValues(Set.of())
+        : common.withMinimumKind(Kind.PARTIAL);
+  }
+
+  private Unit findCommonUnit(Call call, List<Unit> units) {
     Unit common = units.stream().reduce(Unit::intersect).orElseThrow();
     if (units.size() > 1 && common.values().isEmpty()) {
       addViolation(call.getSource());

@@ -79,7 +79,7 @@ class ViewDifferentialTest {
         } catch (SchemaException e) {
           assertThat(e)
               .as("seed %d: %s", SEED, select)
-              .hasMessageFindingMatch("exceeds precision|fraction digits|floating-point");
+              .hasMessageFindingMatch("exceeds precision|fraction digits");
         } catch (SQLException e) {
           throw new AssertionError("seed " + SEED + ": " + select, e);
         }
@@ -88,14 +88,24 @@ class ViewDifferentialTest {
     }
   }
 
+  /** Only new DDL is refused for PostgreSQL's floats. Stored DDL still evaluates such a view. */
+  private static SchemaDefinition defineView(String select) {
+    String ddl = "CREATE MATERIALIZED VIEW v AS " + select;
+    try {
+      return SchemaDefinition.capture(BASE, ddl);
+    } catch (SchemaException e) {
+      if (!String.valueOf(e.getMessage()).contains("floating-point")) {
+        throw e;
+      }
+      return new SchemaDefinition(
+          ddl, Map.of(), SchemaDefinition.RELEASE_4_DDL_VERSION, null, Map.of());
+    }
+  }
+
   /** Returns the number of rows that did not overflow. */
   private static int compareView(Statement duckDb, String select, RowBatch rows)
       throws SQLException {
-    View view =
-        SchemaDefinition.capture(BASE, "CREATE MATERIALIZED VIEW v AS " + select)
-            .compileChange(BASE)
-            .views()
-            .getLast();
+    View view = defineView(select).compileChange(BASE).views().getLast();
     Contribution contribution = new Contribution(view.output());
     Map<List<String>, BigInteger[]> groups = new HashMap<>();
     List<Integer> acceptedIds = new ArrayList<>();

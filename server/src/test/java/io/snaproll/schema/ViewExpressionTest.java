@@ -8,6 +8,7 @@ import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import io.snaproll.common.Json;
 import io.snaproll.lake.Backfill;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +59,44 @@ class ViewExpressionTest {
     ColumnType type = view.dimensions().getFirst().type();
     assertThat(result.isNull(0) ? null : ValueText.format(type, result.getLong(0)))
         .isEqualTo(expected);
+  }
+
+  @Test
+  void storedViewMatchesACharWithoutItsPadding() {
+    String ddl =
+        TABLE + "CREATE VIEW v AS SELECT code ILIKE 'E_' AS x, COUNT(*) n FROM t GROUP BY 1";
+    Schema schema =
+        new SchemaDefinition(ddl, Map.of(), SchemaDefinition.RELEASE_4_DDL_VERSION, null, Map.of())
+            .compile();
+    View view = schema.views().getFirst();
+    Contribution result = new Contribution(view.output());
+    view.output().evaluate(createValidRow(schema, "eu  ", "UTC"), 0, result);
+    assertThat(ValueText.format(ColumnType.BOOLEAN, result.getLong(0))).isEqualTo("true");
+  }
+
+  @Test
+  void refusesAPaddedLiteralAsTheSubjectOfACaseOverChar() {
+    assertThatThrownBy(() -> compileView("CASE 'eu ' WHEN code THEN 1 ELSE 0 END"))
+        .hasMessageContaining("trailing spaces");
+    assertThat(compileView("CASE WHEN 'eu ' = code THEN 1 ELSE 0 END").views()).isNotEmpty();
+    assertThat(compileView("CASE code WHEN 'eu ' THEN 1 ELSE 0 END").views()).isNotEmpty();
+  }
+
+  /** With DuckDB's meaning of the text, {@code verify} would report a mismatch. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          false | NOT EXISTS (SELECT 1 FROM t r WHERE r.k = o.k AND o.code = 'eu ')
+          true  | NOT EXISTS (SELECT 1 FROM t r WHERE r.k = o.k AND o.code = 'eu')
+          false | (SELECT TRUE FROM t r WHERE r.zone = o.zone HAVING COALESCE(SUM(r.k), 0) < 100)
+          """)
+  void subqueryThatDuckDbEvaluatesDifferentlyIsTranslated(boolean isPortable, String condition) {
+    String ddl = TABLE + "CREATE VIEW v AS SELECT COUNT(*) AS n FROM t o WHERE " + condition;
+    View view = SchemaDefinition.capture(ddl).compile().views().getFirst();
+    assertThat(view.declaration().isPortable()).isEqualTo(isPortable);
   }
 
   @Test

@@ -354,17 +354,18 @@ class ViewPlannerTest {
       quoteCharacter = '`',
       textBlock =
           """
-          order_time, count | order_time::date, COUNT(*) FILTER (WHERE cents > 0)
-          date_trunc, sum   | date_trunc('day', order_time), SUM(cents)
-          extract, count    | EXTRACT(year FROM order_time), COUNT(DISTINCT email)
-          position, max     | POSITION('@' IN email), MAX(cents)::bigint
-          email, round      | CASE WHEN cents > 0 THEN 'a' ELSE email END, ROUND(AVG(cents))
+          order_time, count | true  | order_time::date, COUNT(*) FILTER (WHERE cents > 0)
+          date_trunc, sum   | true  | date_trunc('day', order_time), SUM(cents)
+          extract, count    | false | EXTRACT(year FROM order_time), COUNT(DISTINCT email)
+          position, max     | false | POSITION('@' IN email), MAX(cents)::bigint
+          email, round      | false | CASE WHEN cents > 0 THEN 'a' ELSE email END, ROUND(AVG(cents))
           """)
-  void namesAnOutputAsPostgresDoes(String expectedNames, String outputs) {
+  void namesAnOutputAsPostgresDoes(String expectedNames, boolean isPortable, String outputs) {
     View view = compileView("SELECT %s FROM orders GROUP BY 1".formatted(outputs));
 
     assertThat(view.dimensions().getFirst().name() + ", " + view.measures().getFirst().name())
         .isEqualTo(expectedNames);
+    assertThat(view.declaration().isPortable()).isEqualTo(isPortable);
   }
 
   @Test

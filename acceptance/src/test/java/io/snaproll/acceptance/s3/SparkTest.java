@@ -204,9 +204,10 @@ class SparkTest {
     Result actual = Launcher.runToCompletion(command);
     Result expected = runCommand(minio, "verify", "--url", client.getUrl(), selection);
     assertThat(actual.exitCode()).as("%s", actual).isZero();
-    assertThat(actual.standardOutput().replaceFirst("[\\d.]+ s.*", ""))
+    String engineDependentPattern = "[\\d.]+ s(; [\\d,]+ views recomputed from a translation)?";
+    assertThat(actual.standardOutput().replaceFirst(engineDependentPattern, ""))
         .startsWith("OK: ")
-        .isEqualTo(expected.standardOutput().replaceFirst("[\\d.]+ s.*", ""));
+        .isEqualTo(expected.standardOutput().replaceFirst(engineDependentPattern, ""));
   }
 
   private static Result runCommand(MinioProcess minio, String... arguments) {

@@ -79,7 +79,7 @@ record Amount(Set<Unit> units, boolean hasUndeclaredFactor, String columnName) {
     return units.stream().flatMap(Unit::streamAncestors).anyMatch(other -> other.isSame(unit));
   }
 
-  private boolean isUniform() {
+  boolean isUniform() {
     return units.stream().anyMatch(Unit::isUniform);
   }
 

@@ -429,9 +429,46 @@ public final class UnitChecker {
       return convertUnit(call.getList("args").getLast(), operands.getLast())
           .withProportionality(operands.getFirst().isProportional());
     }
-    return UnitOperations.hasNonArithmeticType(call)
-        ? describeUnitUse(call, operands, scope)
-        : operations.evaluateCall(call, name, operands);
+    if (UnitOperations.hasNonArithmeticType(call)) {
+      return describeUnitUse(call, operands, scope);
+    }
+    if (name.equals("scale_amount")
+        && operands.getFirst().amount() != null
+        && isDimensionAmount(call.getList("args").getLast(), operands.getLast())) {
+      return operands.getFirst().withProportionality(false);
+    }
+    if (((name.equals("*") || name.equals("/")) && isScaledConversion(call, operands, 0))
+        || (name.equals("*") && isScaledConversion(call, operands, 1))) {
+      // A constant of its own, so that a quotient by another conversion does not cancel it.
+      return Quantity.ofAmount(
+          Amount.of(Unit.createConstant("", new Object())).addUndeclaredFactor());
+    }
+    return operations.evaluateCall(call, name, operands);
+  }
+
+  /**
+   * Returns whether the operand {@code conversionIndex} converts to a constant unit, and the other
+   * is a dimension, which is then a quantity or a rate.
+   */
+  private boolean isScaledConversion(QueryTree call, List<Quantity> operands, int conversionIndex) {
+    List<QueryTree> arguments = call.getList("args");
+    QueryTree conversion = arguments.get(conversionIndex).removeCasts();
+    Amount amount = operands.get(conversionIndex).amount();
+    return conversion.is("FUNCEXPR")
+        && "convert_unit".equals(catalog.findImmutableFunctionName(conversion))
+        && amount != null
+        && amount.isUniform()
+        && isDimensionAmount(arguments.get(1 - conversionIndex), operands.get(1 - conversionIndex));
+  }
+
+  /** Returns whether {@code node} is an amount in a dimension of a view. */
+  private boolean isDimensionAmount(QueryTree node, Quantity quantity) {
+    QueryScopes.Source source = scans.conditions.scopes.findUngroupedSource(node.removeCasts());
+    View view = source == null ? null : catalog.findView(source.relation().getEntry());
+    return source != null
+        && view != null
+        && quantity.amount() != null
+        && view.getDeclaredColumns().getColumn(source.index()) < view.dimensions().size();
   }
 
   private Quantity convertUnit(QueryTree target, Quantity quantity) {

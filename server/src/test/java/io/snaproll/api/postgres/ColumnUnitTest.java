@@ -22,6 +22,15 @@ class ColumnUnitTest {
       CREATE TABLE entries (id INT PRIMARY KEY, version INT NOT NULL, seller_id INT NOT NULL, product_id INT,
         currency TEXT, cents BIGINT NOT NULL, rate DECIMAL(4,2) NOT NULL) WITH (version_column = 'version');
       CREATE VIEW lines WITH (unit_column = 'currency') AS SELECT seller_id, id, product_id, currency, cents FROM entries;
+      CREATE VIEW items WITH (unit_column = 'currency') AS SELECT id, currency, cents, rate, product_id AS item_id, cents % 5 + 1 AS quantity FROM entries;
+      CREATE VIEW partial_totals WITH (unit_column = 'currency') AS SELECT currency,
+        SUM(COALESCE(convert_unit(cents, rate, 'USD'), cents)) AS coalesced,
+        SUM(CASE WHEN currency = 'EUR' THEN convert_unit(cents, rate, 'USD') ELSE cents END) AS chosen,
+        SUM(cents) - SUM(convert_unit(cents, rate, 'USD')) AS difference,
+        SUM(CASE WHEN cents > 7 THEN convert_unit(cents, rate, 'USD') ELSE 0 END) AS converted
+        FROM entries GROUP BY 1;
+      CREATE VIEW united_totals WITH (unit_column = 'currency') AS SELECT currency, SUM(cents) AS cents
+        FROM (SELECT currency, cents FROM entries UNION ALL SELECT currency, convert_unit(cents, rate, 'USD') FROM entries) u GROUP BY 1;
       CREATE VIEW large_lines AS SELECT id, currency, cents FROM lines WHERE cents > 0;
       CREATE VIEW line_counts AS SELECT currency, cents, COUNT(*) AS n FROM lines GROUP BY 1, 2;
       CREATE VIEW bare_lines AS SELECT id, cents FROM lines;
@@ -56,6 +65,14 @@ class ColumnUnitTest {
       strings = {
         "SELECT seller_id, SUM(cents) AS x FROM lines GROUP BY 1",
         "SELECT SUM(cents) AS x FROM large_lines",
+        "SELECT SUM(coalesced) AS x FROM partial_totals",
+        "SELECT SUM(chosen) AS x FROM partial_totals",
+        "SELECT SUM(difference) AS x FROM partial_totals",
+        "SELECT SUM(cents) AS x FROM united_totals",
+        "SELECT SUM(scale_amount(0.1, cents)) AS x FROM totals",
+        "SELECT SUM(scale_amount(0.1, cents)) AS x FROM lines",
+        "SELECT SUM(ROUND(cents * convert_unit(1, 1, 'USD') / convert_unit(2, 1, 'USD'), 2)) AS x"
+            + " FROM items",
         "SELECT SUM(cents) AS x FROM bare_lines",
         "SELECT SUM(cents * n) AS x FROM prices",
         "SELECT SUM(cents) AS x FROM entry_fees",
@@ -98,6 +115,9 @@ class ColumnUnitTest {
           SELECT SUM(cents) AS x FROM lines WHERE currency = 'JPY' ; 1000
           SELECT MAX(id) AS x, MAX(product_id) AS y, COUNT(cents) AS z FROM lines ; 2|6|2
           SELECT SUM(usd_cents) AS x FROM totals ; 507
+          SELECT SUM(converted) AS x FROM partial_totals ; 500
+          SELECT SUM(convert_unit(cents, rate, 'USD') * quantity) AS x FROM items ; 521
+          SELECT SUM(scale_amount(convert_unit(cents, rate, 'USD'), quantity)) AS x FROM items ; 521
           SELECT SUM(cents - usd_cents) AS x FROM totals WHERE currency = 'USD' ; 0
           SELECT * FROM totals ; 1000|1|500|JPY 7|1|7|USD
           SELECT * FROM totals WHERE cents > 7 AND seller_id = 1 ; 1000|1|500|JPY
