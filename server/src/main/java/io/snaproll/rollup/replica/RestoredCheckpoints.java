@@ -1,9 +1,9 @@
 package io.snaproll.rollup.replica;
 
+import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.Lake;
 import io.snaproll.store.ConcurrentRequests;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A checkpoint can be rewritten under its key, so a backup may have one that depends on a schema
@@ -23,19 +23,28 @@ public final class RestoredCheckpoints {
       for (int shardId = 0; shardId < lake.config().shardCount(); shardId++) {
         for (long snapshotId : checkpoints.getIds(shardId)) {
           int id = shardId;
-          requests.submit(() -> deleteIfLater(lake, checkpoints.findOrRead(id, snapshotId)));
+          requests.submit(() -> deleteIfLater(lake, checkpoints, id, snapshotId));
         }
       }
       var _ = requests.awaitResults();
     }
   }
 
-  private static boolean deleteIfLater(Lake lake, @Nullable Checkpoint checkpoint)
-      throws IOException {
-    if (checkpoint == null || checkpoint.getRequiredVersion() <= lake.schema().version()) {
+  /** It leaves one that cannot be decoded to the nodes. */
+  private static boolean deleteIfLater(
+      Lake lake, ShardCheckpoints checkpoints, int shardId, long snapshotId) throws IOException {
+    String key = ShardCheckpoints.getKey(shardId, snapshotId);
+    byte[] object = lake.store().get(key);
+    try {
+      if (object == null
+          || checkpoints.decode(shardId, snapshotId, object).checkpoint().getRequiredVersion()
+              <= lake.schema().version()) {
+        return false;
+      }
+    } catch (CorruptDataException _) {
       return false;
     }
-    lake.store().delete(ShardCheckpoints.getKey(checkpoint.shardId(), checkpoint.snapshotId()));
+    lake.store().delete(key);
     return true;
   }
 }

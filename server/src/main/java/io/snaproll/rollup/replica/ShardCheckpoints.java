@@ -268,7 +268,7 @@ final class ShardCheckpoints {
     return getPrefix(shardId) + SnapshotKeys.format(snapshotId);
   }
 
-  private Stored decode(int shardId, long snapshotId, byte[] object) throws CorruptDataException {
+  Stored decode(int shardId, long snapshotId, byte[] object) throws CorruptDataException {
     String key = getKey(shardId, snapshotId);
     String lakeId = lake.config().findWriterId(snapshotId);
     StoredFormat format = StoredFormat.detect(FORMAT.name(), key, object);
