@@ -10,4 +10,4 @@ A duplicate of a follower in a cluster of two changed nothing. With another node
 **Why it is open.** No fix was built. An exit of the older process would stop a healthy member, and an exit of the newer one a valid replacement.
 The process that receives no message from the other could exit after repeated replacements.
 
-**Test.** None.
+**Test.** `HostFaultScenarioTest.processesWithOneNodeIdAndAddressStopReplacingEachOther`, which is expected to fail.
