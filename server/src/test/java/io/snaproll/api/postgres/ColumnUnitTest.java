@@ -3,13 +3,16 @@ package io.snaproll.api.postgres;
 import static io.snaproll.api.postgres.SqlNode.assertRefused;
 import static io.snaproll.api.postgres.SqlNode.query;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.sql.Connection;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -102,6 +105,26 @@ class ColumnUnitTest {
         "SELECT s.cents + SUM(f.cents) OVER (PARTITION BY f.currency) FROM totals s " + join,
         "42803",
         "unit");
+  }
+
+  @Test
+  void acceptsARateWithinOneUnit() {
+    assertAcceptsView("SELECT seller_id, currency, ROUND(usd_cents / cents, 4) AS x FROM totals");
+  }
+
+  /** Nothing declares that a numeric dimension is a quantity. */
+  @Test
+  @ExpectedFailure("different units")
+  void sumsAQuantityOverSeveralUnits() {
+    assertAcceptsView("SELECT SUM(quantity) AS x FROM items");
+  }
+
+  private static void assertAcceptsView(String select) {
+    assertThatCode(
+            () ->
+                SchemaDefinition.capture(
+                    node.getCluster().lake().schema(), "CREATE VIEW x AS " + select))
+        .doesNotThrowAnyException();
   }
 
   @ParameterizedTest
