@@ -89,7 +89,7 @@ class KafkaFaultTest {
       cluster.startAllNodes();
       waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 1);
       postSkip(cluster, "'topic':'rows','offset':10").requireStatus(204);
-      waitForKinds(cluster, "[[1,13]]");
+      waitForKinds(cluster, "[[null,13]]");
     }
   }
 
