@@ -2,6 +2,7 @@ package io.snaproll.query.coordinate;
 
 import static io.snaproll.query.BenchmarkData.TODAY;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.sun.management.ThreadMXBean;
 import io.netty.buffer.ByteBuf;
@@ -11,6 +12,9 @@ import io.snaproll.query.RollupFixture;
 import io.snaproll.query.format.QueryResult;
 import io.snaproll.query.plan.Query;
 import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.replica.CheckpointFixture;
+import io.snaproll.rollup.segment.Segment;
+import io.snaproll.rollup.segment.SegmentReference;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.Contribution;
 import io.snaproll.schema.Contributions;
@@ -27,18 +31,24 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Measures the shards of {@code examples/normalized.sql} in one thread, without operators: the
  * apply of 87,000 events a second, and each kind of tile from its text to its JSON, as on a node
  * that answers 83,000 a second. {@code bin/bench-rollup normalized} runs it. The changes have the
  * groups of the workload, but arbitrary values.
+ *
+ * <p>With the arguments {@code EVENTS HEAP_MB DIRECTORY}, a history of so many events is
+ * checkpointed after each million, and the tables beyond that heap are read from the segments. A
+ * later run takes the history from the directory.
  */
 final class NormalizedTileBenchmark {
   private static final int SELLER_COUNT = 60_000;
   private static final int CATALOG_SIZE = 33;
   private static final int DAY_COUNT = 400;
   private static final int HISTORY_ORDERS_PER_DAY = 4_500;
+  private static final int ORDERS_PER_MILLION_EVENTS = 300_000;
   private static final int ORDERS_PER_SNAPSHOT = 520;
   private static final int TILES_PER_SNAPSHOT = 1_667;
   private static final int SNAPSHOTS_PER_ROUND = 250;
@@ -64,15 +74,63 @@ final class NormalizedTileBenchmark {
     contributions =
         views.stream().map(view -> new Contribution(view.output())).toArray(Contribution[]::new);
     Arrays.setAll(writers, _ -> new ChangeWriter(64));
+  }
+
+  private void applyHistory() {
     for (long day = TODAY - DAY_COUNT + 1; day <= TODAY; day++) {
       Shard.apply(fixture.shards, ++snapshotId, drawChanges(HISTORY_ORDERS_PER_DAY, day));
       fixture.release(snapshotId);
     }
-    fixture.combineTotals();
+  }
+
+  private void restoreHistory(long eventCount, long heapBytes, Path directory) throws IOException {
+    CheckpointFixture checkpoints = new CheckpointFixture(fixture, directory);
+    checkpoints.useDisk(directory.resolve("node"));
+    if (checkpoints.findNewestCheckpointId() == 0) {
+      writeHistory(checkpoints, eventCount, heapBytes);
+    }
+    snapshotId = checkpoints.findNewestCheckpointId();
+    checkpoints.restoreShards(snapshotId, heapBytes / fixture.shards.length);
+    for (Shard shard : fixture.shards) {
+      for (Segment segment : shard.listSegments()) {
+        segment.loadAll();
+      }
+    }
+  }
+
+  private void writeHistory(CheckpointFixture checkpoints, long eventCount, long heapBytes)
+      throws IOException {
+    int dailyCount = (int) (eventCount * ORDERS_PER_MILLION_EVENTS / 1_000_000 / DAY_COUNT);
+    long orderCount = 0;
+    for (long day = TODAY - DAY_COUNT + 1; day <= TODAY; day++) {
+      Shard.apply(fixture.shards, ++snapshotId, drawChanges(dailyCount, day));
+      orderCount += dailyCount;
+      if (orderCount % ORDERS_PER_MILLION_EVENTS < dailyCount || day == TODAY) {
+        long startNanos = THREADS.getCurrentThreadCpuTime();
+        checkpoints.writeCheckpoints(snapshotId, snapshotId);
+        long checkpointNanos = THREADS.getCurrentThreadCpuTime() - startNanos;
+        checkpoints.evictShards(snapshotId, heapBytes / fixture.shards.length);
+        List<SegmentReference> segments = checkpoints.deleteReplacedSegments();
+        System.out.printf(
+            "%,d orders: the checkpoint took %,d ms and wrote %,d MB; %d segments have %,d MB%n",
+            orderCount,
+            checkpointNanos / 1_000_000,
+            checkpoints.takeTraffic().writtenBytes() >> 20,
+            segments.size(),
+            segments.stream().mapToLong(SegmentReference::sizeBytes).sum() >> 20);
+      }
+    }
   }
 
   public static void main(String[] arguments) throws IOException {
     NormalizedTileBenchmark benchmark = new NormalizedTileBenchmark();
+    if (arguments.length == 0) {
+      benchmark.applyHistory();
+    } else {
+      benchmark.restoreHistory(
+          Long.parseLong(arguments[0]), Long.parseLong(arguments[1]) << 20, Path.of(arguments[2]));
+    }
+    benchmark.fixture.combineTotals();
     for (int round = 0; round < 5; round++) {
       benchmark.measureRound();
     }
@@ -150,6 +208,17 @@ final class NormalizedTileBenchmark {
             "revenue total",
             0.14,
             () -> revenue + "group_by=currency&seller_id=" + drawPageSeller() + drawRange(1, 365)),
+        new TileType(
+            "revenue of ten sellers",
+            0.028,
+            () ->
+                revenue
+                    + "group_by=seller_id,currency&seller_id.in="
+                    + Stream.generate(() -> Integer.toString(drawZipf(SELLER_COUNT)))
+                        .limit(10)
+                        .collect(joining(","))
+                    + drawRange(30, 30)),
+        new TileType("USD series", 0.0375, () -> drawSellerSeries("seller_daily_usd?group_by=day")),
         new TileType(
             "marketplace series", 0.1, () -> revenue + "group_by=day,currency" + drawRange(1, 90)),
         new TileType(

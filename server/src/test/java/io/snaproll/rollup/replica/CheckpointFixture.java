@@ -1,11 +1,14 @@
 package io.snaproll.rollup.replica;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.reflect.Reflection;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.LakeConfigs;
 import io.snaproll.lake.Retention;
+import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.query.RollupFixture;
 import io.snaproll.query.plan.Query;
 import io.snaproll.rollup.Shard;
@@ -13,6 +16,7 @@ import io.snaproll.rollup.ShardEncoder;
 import io.snaproll.rollup.ShardEviction;
 import io.snaproll.rollup.ShardLoader;
 import io.snaproll.rollup.segment.Segment;
+import io.snaproll.rollup.segment.SegmentReference;
 import io.snaproll.rollup.segment.SegmentWriter;
 import io.snaproll.schema.Schema;
 import io.snaproll.store.DirectoryStore;
@@ -25,6 +29,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.function.Executable;
@@ -93,7 +98,12 @@ public final class CheckpointFixture {
 
   /** Continues as a new node with an empty disk. */
   public void replaceDisk() throws IOException {
-    localDirectory = Files.createTempDirectory(directory, "node");
+    useDisk(Files.createTempDirectory(directory, "node"));
+  }
+
+  /** Continues as a new node that has the segments in {@code newLocalDirectory}. */
+  public void useDisk(Path newLocalDirectory) throws IOException {
+    localDirectory = newLocalDirectory;
     checkpoints = new ShardCheckpoints(lake, _ -> false);
     segments = new SegmentCache(localDirectory, lake.store(), checkpoints, () -> 0);
     writer =
@@ -107,6 +117,26 @@ public final class CheckpointFixture {
     for (Shard shard : rollups.shards) {
       writer.writeChanges(shard, snapshotId, createRetention(oldestRetainedId, pinnedIds));
     }
+  }
+
+  public long findNewestCheckpointId() {
+    return checkpoints.getIds(0).last();
+  }
+
+  /** Deletes the segments that no newest checkpoint has, and returns the others. */
+  public List<SegmentReference> deleteReplacedSegments() throws IOException {
+    List<SegmentReference> kept =
+        checkpoints.listNewestKnown().stream()
+            .flatMap(checkpoint -> checkpoint.segments().stream())
+            .toList();
+    Set<String> keptKeys = kept.stream().map(SegmentReference::key).collect(toSet());
+    for (String key : SnapshotKeys.list(lake.store(), SegmentKey.PREFIX)) {
+      if (!keptKeys.contains(key)) {
+        lake.store().delete(key);
+        segments.deleteSegment(new SegmentReference(key, 0, 0, 0, 0, List.of(), List.of()));
+      }
+    }
+    return kept;
   }
 
   public void separateHolds(long oldestRetainedId, long... pinnedIds) throws IOException {
