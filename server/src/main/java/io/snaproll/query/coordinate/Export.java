@@ -1,36 +1,42 @@
 package io.snaproll.query.coordinate;
 
+import static java.util.Objects.requireNonNull;
+
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.query.execute.RowSource;
+import io.snaproll.query.execute.Rows;
 import io.snaproll.query.execute.SpillFile;
 import io.snaproll.query.format.QueryResult;
-import io.snaproll.query.plan.KeyPartition;
 import io.snaproll.query.plan.Query;
 import io.snaproll.query.plan.ReadOptions;
+import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.RequestContext;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a query with format=csv, of any size. If its rows do not fit in memory, it is divided by
- * the hash of their keys and times until each partition does. The partitions are read in turn at
- * the snapshot of the first, each on whichever nodes have the shards, and are sorted through a
- * {@link SpillFile}. Rows that the shards can stream are also copied to that file first, so a slow
- * client retains no rollups. State belongs to the caller's single-threaded executor.
+ * Reads a query with format=csv, of any size. If its rows do not fit in memory, it is {@link
+ * Query#splitExport divided} until each part does. The parts are read at the snapshot of the first,
+ * several at a time, each on whichever nodes have the shards, and are sorted through a {@link
+ * SpillFile}. Rows that the shards can stream are also copied to that file first, so a slow client
+ * retains no rollups. State belongs to the caller's single-threaded executor.
  */
 final class Export {
   /** The rows of a stream that one task copies, after which other scans get a turn. */
   private static final long STREAMED_RUN_ROW_COUNT = 1_000_000;
 
   private static final long MAX_KEPT_BYTES = 256 * 1024;
+
+  /** The caller's memory for each concurrent part, which leaves room for its other exports. */
+  private static final long CONCURRENT_PART_BYTES = 3 * Rows.MAX_EXPORT_PARTITION_BYTES;
 
   /** Reads one query, and fails with UNPROCESSABLE if it has too many rows. */
   interface Reader {
@@ -43,16 +49,23 @@ final class Export {
   private final Executor executor;
   private final RequestContext context;
   private final Path spillDirectory;
-  private final Deque<KeyPartition> remainingPartitions = new ArrayDeque<>();
+  private final int shardCount;
+  private final Deque<Query> remainingParts = new ArrayDeque<>();
   private final CompletableFuture<Answer> result = new CompletableFuture<>();
   private ReadOptions options;
   private SpillFile spillFile;
+  private int maxRunningCount;
+  private int runningCount;
+
+  /** Until there is one, the snapshot may not be selected, and only one part runs. */
+  private @Nullable Answer lastAnswer;
 
   Export(
       Query query,
       Reader reader,
       ScanPool scanPool,
-      Path spillDirectory,
+      Environment environment,
+      int shardCount,
       Executor executor,
       RequestContext context) {
     this.query = query;
@@ -60,7 +73,10 @@ final class Export {
     this.scanPool = scanPool;
     this.executor = executor;
     this.context = context;
-    this.spillDirectory = spillDirectory;
+    this.shardCount = shardCount;
+    spillDirectory = environment.temporaryDirectory();
+    maxRunningCount =
+        Math.clamp(context.getMaxBytes() / CONCURRENT_PART_BYTES, 1, environment.processorCount());
     options = query.options();
     spillFile = createSpillFile(query, spillDirectory, context);
   }
@@ -97,61 +113,40 @@ final class Export {
   }
 
   CompletableFuture<Answer> start() {
-    readPartition(KeyPartition.WHOLE);
-    return result;
-  }
-
-  private void readPartition(KeyPartition partition) {
-    RequestContext partitionContext = context.createChild();
+    RequestContext wholeContext = context.createChild();
     var _ =
         reader
-            .read(query.restrictTo(partition), options, partitionContext)
+            .read(query, options, wholeContext)
             .whenCompleteAsync(
                 (answer, failure) -> {
                   if (failure != null) {
-                    partitionContext.close();
-                    splitOrFail(partition, RequestException.from(failure));
-                  } else if (partition.isWhole()) {
-                    RowSource source = answer.results().getFirst().getSource();
-                    if (source == null) {
-                      result.complete(answer);
-                    } else {
-                      selectSnapshot(answer);
-                      spillStream(answer, source, query.limit(), partitionContext);
-                    }
+                    wholeContext.close();
+                    splitOrFail(query, RequestException.from(failure));
+                    return;
+                  }
+                  RowSource source = answer.results().getFirst().getSource();
+                  if (source == null) {
+                    result.complete(answer);
                   } else {
                     selectSnapshot(answer);
-                    spillPartition(answer, partitionContext);
+                    spillStream(source, query.limit(), wholeContext);
                   }
                 },
                 executor);
-  }
-
-  private void splitOrFail(KeyPartition partition, RequestException refusal) {
-    if (refusal.code() == ErrorCode.UNPROCESSABLE && partition.canSplit()) {
-      splitPartition(partition);
-    } else {
-      result.completeExceptionally(refusal);
-    }
-  }
-
-  private void splitPartition(KeyPartition partition) {
-    partition.split(query).forEach(remainingPartitions::push);
-    readPartition(remainingPartitions.pop());
+    return result;
   }
 
   private void selectSnapshot(Answer answer) {
+    // The rows must not stay reachable.
+    lastAnswer =
+        new Answer(
+            answer.snapshotId(), answer.commitTimeMillis(), answer.stalenessMillis(), List.of());
     options =
         new ReadOptions(
             0, OptionalLong.of(answer.snapshotId()), Optional.empty(), OptionalLong.empty(), true);
   }
 
-  /**
-   * Partitions replace a stream that has an oversized part, or that has lost a shard, because each
-   * of them finds its shards anew.
-   */
-  private void spillStream(
-      Answer answer, RowSource source, long maxRowCount, RequestContext streamContext) {
+  private void spillStream(RowSource source, long maxRowCount, RequestContext streamContext) {
     long runRowCount = Math.min(maxRowCount, STREAMED_RUN_ROW_COUNT);
     var _ =
         scanPool
@@ -159,54 +154,105 @@ final class Export {
             .whenCompleteAsync(
                 (rowCount, failure) -> {
                   if (failure == null && rowCount >= runRowCount && rowCount < maxRowCount) {
-                    spillStream(answer, source, maxRowCount - rowCount, streamContext);
+                    spillStream(source, maxRowCount - rowCount, streamContext);
                     return;
                   }
                   streamContext.close();
                   if (failure == null) {
-                    completeFromSpillFile(answer);
-                  } else if (EnumSet.of(ErrorCode.UNAVAILABLE, ErrorCode.UNPROCESSABLE)
-                      .contains(RequestException.from(failure).code())) {
-                    // The partitions have the rows that were streamed, too.
-                    spillFile.close();
-                    spillFile = createSpillFile(query, spillDirectory, context);
-                    splitPartition(KeyPartition.WHOLE);
-                  } else {
-                    result.completeExceptionally(failure);
+                    startParts();
+                    return;
                   }
+                  // The parts have the rows that were streamed, too.
+                  spillFile.close();
+                  spillFile = createSpillFile(query, spillDirectory, context);
+                  splitOrFail(query, convertStreamFailure(failure));
                 },
                 executor);
   }
 
-  private void completeFromSpillFile(Answer answer) {
-    result.complete(
-        new Answer(
-            answer.snapshotId(),
-            answer.commitTimeMillis(),
-            answer.stalenessMillis(),
-            List.of(QueryResult.ofSource(query, spillFile))));
+  /** Parts replace a stream that has lost a shard, because each of them finds its shards anew. */
+  private static RequestException convertStreamFailure(Throwable failure) {
+    RequestException refusal = RequestException.from(failure);
+    return refusal.code() == ErrorCode.UNAVAILABLE
+        ? new RequestException(ErrorCode.UNPROCESSABLE, refusal.detail())
+        : refusal;
   }
 
-  private void spillPartition(Answer answer, RequestContext partitionContext) {
+  private void splitOrFail(Query part, RequestException refusal) {
+    List<Query> parts =
+        refusal.code() == ErrorCode.UNPROCESSABLE ? part.splitExport(shardCount) : List.of();
+    if (parts.isEmpty()) {
+      result.completeExceptionally(refusal);
+    } else {
+      parts.forEach(remainingParts::push);
+      startParts();
+    }
+  }
+
+  /** Completes the result once no part is left. */
+  private void startParts() {
+    while (!result.isDone()
+        && !remainingParts.isEmpty()
+        && runningCount < (lastAnswer == null ? 1 : maxRunningCount)) {
+      readPart(remainingParts.pop());
+    }
+    if (runningCount == 0 && remainingParts.isEmpty()) {
+      Answer answer = requireNonNull(lastAnswer);
+      result.complete(
+          new Answer(
+              answer.snapshotId(),
+              answer.commitTimeMillis(),
+              answer.stalenessMillis(),
+              List.of(QueryResult.ofSource(query, spillFile))));
+    }
+  }
+
+  private void readPart(Query part) {
+    runningCount++;
+    int concurrency = lastAnswer == null ? 1 : maxRunningCount;
+    RequestContext partContext = context.createChild();
     var _ =
-        scanPool
-            .runLongScan(
-                partitionContext,
-                _ -> {
-                  spillFile.appendRun(answer.results().getFirst().getOrderedRows());
-                  return spillFile;
-                })
+        reader
+            .read(part, options, partContext)
+            .thenComposeAsync(
+                answer -> {
+                  selectSnapshot(answer);
+                  return scanPool.runLongScan(
+                      partContext, _ -> spillPart(answer.results().getFirst()));
+                },
+                executor)
             .whenCompleteAsync(
                 (_, failure) -> {
-                  partitionContext.close();
-                  if (failure != null) {
-                    result.completeExceptionally(failure);
-                  } else if (remainingPartitions.isEmpty()) {
-                    completeFromSpillFile(answer);
+                  partContext.close();
+                  runningCount--;
+                  RequestException refusal =
+                      failure == null ? null : RequestException.from(failure);
+                  if (refusal == null) {
+                    startParts();
+                  } else if (refusal.code() == ErrorCode.OVERLOADED && concurrency > 1) {
+                    // This export's other parts may have had the memory.
+                    maxRunningCount = Math.min(maxRunningCount, concurrency / 2);
+                    remainingParts.push(part);
+                    startParts();
                   } else {
-                    readPartition(remainingPartitions.pop());
+                    splitOrFail(part, refusal);
                   }
                 },
                 executor);
+  }
+
+  /** A part that fails adds no row to the file. */
+  private SpillFile spillPart(QueryResult rows) {
+    RowSource source = rows.getSource();
+    if (source == null) {
+      spillFile.appendRun(rows.getOrderedRows());
+      return spillFile;
+    }
+    try {
+      var _ = spillFile.appendRun(source, query.limit());
+      return spillFile;
+    } catch (RequestException e) {
+      throw convertStreamFailure(e);
+    }
   }
 }

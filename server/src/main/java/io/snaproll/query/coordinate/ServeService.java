@@ -371,7 +371,8 @@ public final class ServeService {
             queries.getFirst(),
             reader,
             getScanPool(),
-            environment.temporaryDirectory(),
+            environment,
+            lake.config().shardCount(),
             executor,
             context)
         .start();

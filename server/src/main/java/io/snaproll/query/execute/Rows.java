@@ -30,7 +30,7 @@ public final class Rows {
 
   private static final int KEY_VALUE_BYTES = 32;
   private static final int MAX_RECYCLED_ROW_COUNT = 1_024;
-  private static final long MAX_EXPORT_PARTITION_BYTES = 96 << 20;
+  public static final long MAX_EXPORT_PARTITION_BYTES = 96 << 20;
 
   /** With fewer rows, the excess may be the key itself, which a split by time only copies. */
   private static final int MAX_UNDIVIDED_TIME_COUNT = 10_000;

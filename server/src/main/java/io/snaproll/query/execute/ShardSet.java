@@ -114,6 +114,9 @@ public record ShardSet(
 
   /** Returns the combined totals if they alone answer {@code query} at a snapshot, or null. */
   @Nullable Shard findCombinedTotals(Query query, long snapshotId) {
+    if (query.isRestrictedToShard()) {
+      return null;
+    }
     if (combinedTotals == null) {
       return query.readsTotals() ? slices.findShard(query.view(), null) : null;
     }

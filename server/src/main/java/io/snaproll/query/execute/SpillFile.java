@@ -2,15 +2,16 @@ package io.snaproll.query.execute;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Ints;
 import io.snaproll.common.RequestException;
 import io.snaproll.common.ScratchFile;
 import io.snaproll.query.plan.Query;
 import io.snaproll.runtime.WorkLimits;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -19,10 +20,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The external merge sort of an export. Sorted runs with disjoint keys are appended to a local
- * file, as length-prefixed blocks in the encoding of {@link PartialResult}, and are then merged
- * with one block of each in memory. The file is unlinked once it is open, so a crash leaves
- * nothing. One thread at a time uses it, and any may close it.
+ * The external merge sort of an export. Sorted runs are appended to a local file, as blocks in the
+ * encoding of {@link PartialResult}, and are then merged with one block of each in memory. Rows of
+ * different shards with the same key are combined. The file is unlinked once it is open, so a crash
+ * leaves nothing. Several threads may append runs; then one at a time reads, and any may close it.
  */
 public final class SpillFile implements RowSource, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SpillFile.class);
@@ -32,6 +33,7 @@ public final class SpillFile implements RowSource, AutoCloseable {
   private final Query query;
   private final Path directory;
   private final WorkLimits limits;
+  private final Comparator<Run> runOrder;
   private final Queue<Run> runs;
   private volatile @Nullable ScratchFile file;
 
@@ -40,10 +42,9 @@ public final class SpillFile implements RowSource, AutoCloseable {
     this.query = query;
     this.directory = directory;
     this.limits = limits;
-    runs =
-        new PriorityQueue<>(
-            (left, right) ->
-                new RowSorter(query.order()).compare(left.block, left.row, right.block, right.row));
+    RowSorter sorter = new RowSorter(query.order());
+    runOrder = (left, right) -> sorter.compare(left.block, left.row, right.block, right.row);
+    runs = new PriorityQueue<>(runOrder);
   }
 
   /** Copies the rows of one partition of the query. */
@@ -57,11 +58,10 @@ public final class SpillFile implements RowSource, AutoCloseable {
    */
   public long appendRun(RowSource source, long minRowCount) {
     try {
-      ScratchFile target = openFile();
       if (Files.getFileStore(directory).getUsableSpace() < MIN_FREE_DISK_BYTES) {
         throw new IOException("fewer than " + MIN_FREE_DISK_BYTES + " bytes are free");
       }
-      long startOffset = target.getSizeBytes();
+      Run run = new Run();
       long rowCount = 0;
       Rows block = new Rows(query, WorkLimits.NONE);
       OrderedRows batch;
@@ -69,15 +69,19 @@ public final class SpillFile implements RowSource, AutoCloseable {
         limits.checkActive();
         for (int row : batch.order()) {
           if (block.sizeBytes() >= BLOCK_BYTES) {
-            writeBlock(block, target);
+            writeBlock(block, run);
             block = new Rows(query, WorkLimits.NONE);
           }
           block.copyRow(batch.rows(), row);
         }
         rowCount += batch.order().length;
       }
-      writeBlock(block, target);
-      addIfRemaining(new Run(startOffset, target.getSizeBytes()));
+      writeBlock(block, run);
+      synchronized (this) {
+        if (run.tryLoadRow()) {
+          runs.add(run);
+        }
+      }
       return rowCount;
     } catch (IOException e) {
       throw refuse(e);
@@ -89,9 +93,7 @@ public final class SpillFile implements RowSource, AutoCloseable {
     Rows merged = new Rows(query, WorkLimits.NONE);
     try {
       while (!runs.isEmpty() && merged.sizeBytes() < BLOCK_BYTES) {
-        Run run = runs.remove();
-        merged.copyRow(run.block, run.row++);
-        addIfRemaining(run);
+        mergeFirstRun(merged);
       }
     } catch (IOException e) {
       throw refuse(e);
@@ -106,10 +108,36 @@ public final class SpillFile implements RowSource, AutoCloseable {
     }
   }
 
-  private static void writeBlock(Rows block, ScratchFile target) throws IOException {
+  /** Adjacent rows mostly come from one run, and then take one comparison each. */
+  private void mergeFirstRun(Rows merged) throws IOException {
+    Run run = runs.remove();
+    int order = runs.isEmpty() ? -1 : runOrder.compare(run, runs.element());
+    do {
+      merged.copyRow(run.block, run.row);
+      while (order == 0) {
+        Run equal = runs.remove();
+        merged.combineRow(
+            merged.size() - 1, equal.block.sums(), equal.block.getSumIndex(equal.row++, 0));
+        if (equal.tryLoadRow()) {
+          runs.add(equal);
+        }
+        order = runs.isEmpty() ? -1 : runOrder.compare(run, runs.element());
+      }
+      run.row++;
+      if (!run.tryLoadRow()) {
+        return;
+      }
+      order = runs.isEmpty() ? -1 : runOrder.compare(run, runs.element());
+    } while (order <= 0 && merged.sizeBytes() < BLOCK_BYTES);
+    runs.add(run);
+  }
+
+  private void writeBlock(Rows block, Run run) throws IOException {
     byte[] encoded = new PartialResult(block).encode(WorkLimits.NONE);
-    var _ = target.append(Ints.toByteArray(encoded.length), Integer.BYTES);
-    var _ = target.append(encoded, encoded.length);
+    synchronized (this) {
+      run.extents.enqueue(openFile().append(encoded, encoded.length));
+      run.extents.enqueue(encoded.length);
+    }
   }
 
   private ScratchFile openFile() throws IOException {
@@ -126,21 +154,6 @@ public final class SpillFile implements RowSource, AutoCloseable {
     return requireNonNull(file);
   }
 
-  private void addIfRemaining(Run run) throws IOException {
-    if (run.row == run.block.size() && run.offset < run.endOffset) {
-      ScratchFile source = requireNonNull(file);
-      int length = Ints.fromByteArray(source.read(run.offset, Integer.BYTES));
-      byte[] encoded = source.read(run.offset + Integer.BYTES, length);
-      run.offset += Integer.BYTES + encoded.length;
-      run.block.releaseMemory();
-      run.block = PartialResult.decode(query, encoded, limits).readRows(limits);
-      run.row = 0;
-    }
-    if (run.row < run.block.size()) {
-      runs.add(run);
-    }
-  }
-
   private RequestException refuse(IOException cause) {
     limits.checkActive();
     LOG.atWarn().addKeyValue("error", cause.toString()).log("Cannot sort an export on disk");
@@ -151,14 +164,22 @@ public final class SpillFile implements RowSource, AutoCloseable {
 
   /** The position of the merge in one run. */
   private final class Run {
-    final long endOffset;
-    long offset;
+    /** The offset and the length of each block that is not loaded yet. */
+    final LongArrayFIFOQueue extents = new LongArrayFIFOQueue();
+
     Rows block = new Rows(query, limits);
     int row;
 
-    Run(long offset, long endOffset) {
-      this.offset = offset;
-      this.endOffset = endOffset;
+    /** Returns false at the end of the run. */
+    boolean tryLoadRow() throws IOException {
+      if (row == block.size() && !extents.isEmpty()) {
+        byte[] encoded =
+            requireNonNull(file).read(extents.dequeueLong(), (int) extents.dequeueLong());
+        block.releaseMemory();
+        block = PartialResult.decode(query, encoded, limits).readRows(limits);
+        row = 0;
+      }
+      return row < block.size();
     }
   }
 }

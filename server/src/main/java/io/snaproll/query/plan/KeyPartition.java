@@ -36,7 +36,7 @@ public record KeyPartition(int index, int count, int timeIndex, int timeCount) {
     return count == 1 && timeCount == 1;
   }
 
-  public boolean canSplit() {
+  boolean canSplit() {
     return Math.max(count, timeCount) <= Integer.MAX_VALUE / SPLIT_FACTOR;
   }
 
@@ -79,7 +79,7 @@ public record KeyPartition(int index, int count, int timeIndex, int timeCount) {
     };
   }
 
-  private static boolean followsShards(Query query) {
+  static boolean followsShards(Query query) {
     int shardIndex = query.view().shardDimensionIndex();
     return query.view().findRowKey() != null
         && query.getKeyPosition(shardIndex) >= 0

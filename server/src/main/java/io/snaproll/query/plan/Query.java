@@ -11,6 +11,7 @@ import io.snaproll.schema.Grant;
 import io.snaproll.schema.Measure;
 import io.snaproll.schema.View;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +91,24 @@ public final class Query {
   /** Like {@link #restrictToShard}, for the shard to which {@code other} is restricted. */
   public Query restrictToShardOf(Query other) {
     return restrictToShard(other.onlyShardId);
+  }
+
+  /**
+   * Returns the parts of an export that is too large, or none if it cannot be divided. Each part of
+   * a {@link KeyPartition} scans all series again, so the shards are separated first. Their rows
+   * may have equal keys, which only an order without a measure brings together.
+   */
+  public List<Query> splitExport(int shardCount) {
+    BitSet shardIds = shardIds(shardCount);
+    if (partition.isWhole()
+        && shardIds.cardinality() > 1
+        && !KeyPartition.followsShards(this)
+        && (hasShardLocalRows() || !order().hasMeasure())) {
+      return shardIds.stream().mapToObj(id -> new Query(this, partition, id, cacheKey)).toList();
+    }
+    return partition.canSplit()
+        ? partition.split(this).stream().map(this::restrictTo).toList()
+        : List.of();
   }
 
   public boolean isRestrictedToShard() {

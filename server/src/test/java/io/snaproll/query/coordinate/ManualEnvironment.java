@@ -7,7 +7,7 @@ import java.util.Random;
 import java.util.concurrent.Executor;
 
 /** An environment whose clock and tasks advance only when the test says so. It has no timers. */
-public final class ManualEnvironment implements Environment {
+public class ManualEnvironment implements Environment {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Random random = new Random(1);
   private long nowMillis;

@@ -102,8 +102,7 @@ class ServeServiceTest {
   }
 
   @Test
-  void exportThatFallsBackToPartitionsRepeatsNoStreamedRow(@TempDir Path spillDirectory)
-      throws Exception {
+  void exportThatFallsBackToPartitionsRepeatsNoStreamedRow() throws Exception {
     node.waitUntilVisible(node.commitRows(1, 1));
     String queryText = "totals?group_by=label&format=csv";
     QueryResult expected = readResult(queryText);
@@ -128,7 +127,8 @@ class ServeServiceTest {
 
     try (RequestContext context = node.createContext()) {
       Export export =
-          new Export(query, reader, serve.getScanPool(), spillDirectory, executor, context);
+          new Export(
+              query, reader, serve.getScanPool(), new ManualEnvironment(), 4, executor, context);
       RowSource exported = export.start().join().results().getFirst().getSource();
 
       assertThat(exported.readBatch().order().length).isEqualTo(1);

@@ -10,7 +10,6 @@ import io.snaproll.query.RollupFixture;
 import io.snaproll.query.RuleViews;
 import io.snaproll.query.execute.RollupModel.Fact;
 import io.snaproll.query.format.QueryResult;
-import io.snaproll.query.plan.KeyPartition;
 import io.snaproll.query.plan.Query;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SnapshotUnavailableException;
@@ -372,11 +371,10 @@ final class QueryModelTest {
 
   private void checkPartitionedExport(String text, long snapshotId) {
     Query query = fixture.parser.parse(text + "&format=csv");
-    int splitDepth = text.length() % 4 == 0 ? 5 : 1;
+    int splitDepth = text.length() % 4 == 0 ? 6 : 1;
     try (SpillFile file = new SpillFile(query, spillDirectory, NONE)) {
-      for (KeyPartition partition :
-          splitRecursively(query, KeyPartition.WHOLE, snapshotId, splitDepth)) {
-        file.appendRun(fixture.runQuery(query.restrictTo(partition), snapshotId).getOrderedRows());
+      for (Query part : splitRecursively(query, snapshotId, splitDepth)) {
+        file.appendRun(fixture.runQuery(part, snapshotId).getOrderedRows());
       }
       assertThat(RollupFixture.formatCsv(QueryResult.ofSource(query, file)))
           .as("%s at snapshot %d", text, snapshotId)
@@ -384,14 +382,13 @@ final class QueryModelTest {
     }
   }
 
-  /** Splits {@code partition}, and then its first nonempty part, {@code depth} times in all. */
-  private List<KeyPartition> splitRecursively(
-      Query query, KeyPartition partition, long snapshotId, int depth) {
-    List<KeyPartition> parts = new ArrayList<>();
+  /** Splits {@code query}, and then its first nonempty part, {@code depth} times in all. */
+  private List<Query> splitRecursively(Query query, long snapshotId, int depth) {
+    List<Query> parts = new ArrayList<>();
     boolean splitsAgain = depth > 1 && query.isByTime();
-    for (KeyPartition part : partition.split(query)) {
-      if (splitsAgain && fixture.runQuery(query.restrictTo(part), snapshotId).rowCount() > 0) {
-        parts.addAll(splitRecursively(query, part, snapshotId, depth - 1));
+    for (Query part : query.splitExport(fixture.shards.length)) {
+      if (splitsAgain && fixture.runQuery(part, snapshotId).rowCount() > 0) {
+        parts.addAll(splitRecursively(part, snapshotId, depth - 1));
         splitsAgain = false;
       } else {
         parts.add(part);
