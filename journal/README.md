@@ -18,6 +18,7 @@ These files record the key design decisions: the problem, the options with their
 - [Joins and backfills on 4 to 16 machines](join-scale.md)
 - [Cluster size](cluster-size.md)
 - [456M groups, a second time](dense-scale.md)
+- [A history beyond the machines' memory](beyond-memory.md)
 
 ## Ingest and the log
 

@@ -34,7 +34,7 @@ final class AnswerChecker implements CommitListener, AutoCloseable {
       ApiClient.JSON.readerFor(Map.class).with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
   private static final int MAX_QUEUED_SAMPLES = 50_000;
-  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration CATCH_UP_TIMEOUT = ApiClient.RETRY_TIMEOUT.plusMinutes(1);
 
   private sealed interface Entry {
     long snapshotId();

@@ -26,7 +26,10 @@ final class ApiClient implements AutoCloseable {
   static final JsonMapper JSON =
       JsonMapper.builder().enable(DeserializationFeature.USE_LONG_FOR_INTS).build();
 
-  private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
+  /** How long one request is retried. A run that measures a long outage needs more. */
+  static final Duration RETRY_TIMEOUT =
+      Duration.ofSeconds(Long.getLong("snaproll.bench.retry-seconds", 120));
+
   static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(15);
   private static final long MAX_BACKOFF_MILLIS = 500;
 

@@ -1,5 +1,6 @@
 package io.snaproll.bench;
 
+import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -21,7 +22,8 @@ final class EventStream implements AutoCloseable {
   private static final int MAX_BACKLOG_SECONDS = 10;
   private static final int MAX_UNFINISHED_REQUESTS = 2000;
   private static final int MAX_PROBES_PER_SECOND = 50;
-  private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration FINISH_TIMEOUT = ApiClient.RETRY_TIMEOUT.plusMinutes(3);
+  private static final Duration HISTORY_PROGRESS_INTERVAL = Duration.ofSeconds(30);
 
   private record ExtraRequest(int eventCount, long dueNanos) {}
 
@@ -58,13 +60,24 @@ final class EventStream implements AutoCloseable {
   }
 
   /** Sends {@code eventCount} events of history, and returns a report once they are visible. */
-  String loadHistory(int eventCount, int maxUnfinished) throws InterruptedException {
+  String loadHistory(int eventCount, int maxUnfinished, PrintWriter progressOut)
+      throws InterruptedException {
     long startNanos = System.nanoTime();
+    long progressNanos = startNanos;
     for (int remaining = eventCount; remaining > 0; remaining -= HISTORY_EVENTS_PER_REQUEST) {
       awaitUnfinishedAtMost(maxUnfinished - 1);
       long[] events =
           generator.generateHistoryEvents(Math.min(remaining, HISTORY_EVENTS_PER_REQUEST));
       startRequest(events, System.nanoTime(), true);
+      long intervalNanos = System.nanoTime() - progressNanos;
+      if (intervalNanos > HISTORY_PROGRESS_INTERVAL.toNanos()) {
+        progressNanos += intervalNanos;
+        progressOut.printf(
+            "loading: %,d of %,d events, %,.0f events/s%n",
+            getAcknowledgedEventCount(),
+            eventCount,
+            takeStats().acknowledgedEventCount * 1e9 / intervalNanos);
+      }
     }
     awaitUnfinishedAtMost(0);
     double seconds = (System.nanoTime() - startNanos) / 1e9;

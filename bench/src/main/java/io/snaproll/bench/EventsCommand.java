@@ -131,7 +131,7 @@ final class EventsCommand implements Callable<Integer> {
       if (historyEventCount > 0) {
         out.println(
             events.loadHistory(
-                source.countHistoryEvents(marketplace), client.getHistoryRequestCount()));
+                source.countHistoryEvents(marketplace), client.getHistoryRequestCount(), out));
       }
       if (eventOptions.eventRate > 0) {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAndWait(completion)));

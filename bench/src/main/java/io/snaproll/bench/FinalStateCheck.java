@@ -2,6 +2,7 @@ package io.snaproll.bench;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class FinalStateCheck {
   private static final int SELLERS_PER_SLICE = 2000;
   private static final int SELLERS_PER_DENSE_SLICE = 250;
+  private static final long MEAN_GROUPS_PER_SLICE = 1_000_000;
 
   /** The groups of one view and an inclusive range of sellers. */
   record Slice(ViewModel view, int index, long minSellerId, long maxSellerId, long snapshotId) {}
@@ -47,7 +49,11 @@ final class FinalStateCheck {
     this.sellerCount = sellerCount;
     this.snapshotId = snapshotId;
     storedKeys = view.listStoredKeys();
-    sellersPerSlice = view.hasDenseHistory() ? SELLERS_PER_DENSE_SLICE : SELLERS_PER_SLICE;
+    sellersPerSlice =
+        Math.clamp(
+            MEAN_GROUPS_PER_SLICE * sellerCount / Math.max(1, storedKeys.length),
+            1,
+            view.hasDenseHistory() ? SELLERS_PER_DENSE_SLICE : SELLERS_PER_SLICE);
     sliceCount = view.hasSellers() ? Math.ceilDiv(sellerCount, sellersPerSlice) : 1;
   }
 
@@ -80,13 +86,13 @@ final class FinalStateCheck {
     }
   }
 
-  static List<String> formatCsvLines(ViewModel view, List<List<@Nullable Object>> rows) {
-    List<String> lines = new ArrayList<>(rows.size() + 1);
+  static List<String> formatCsvLines(ViewModel view, Iterator<List<@Nullable Object>> rows) {
+    List<String> lines = new ArrayList<>();
     lines.add(String.join(",", view.getColumnNames(view.getDimensions())));
     StringBuilder line = new StringBuilder();
-    for (List<@Nullable Object> row : rows) {
+    while (rows.hasNext()) {
       line.setLength(0);
-      row.forEach(value -> line.append(Objects.toString(value, "")).append(','));
+      rows.next().forEach(value -> line.append(Objects.toString(value, "")).append(','));
       lines.add(line.substring(0, line.length() - 1));
     }
     return lines;
@@ -110,7 +116,7 @@ final class FinalStateCheck {
     for (int sellerId = firstSellerId; sellerId <= lastSellerId; sellerId++) {
       aggregation.includeDenseGroups(sellerId, 0, Integer.MAX_VALUE);
     }
-    List<String> expectedLines = formatCsvLines(view, aggregation.toRows());
+    List<String> expectedLines = formatCsvLines(view, aggregation.streamRows().iterator());
     String sellers =
         view.hasSellers() ? " for sellers %d to %d".formatted(firstSellerId, lastSellerId) : "";
     String query =

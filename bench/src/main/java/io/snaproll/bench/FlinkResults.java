@@ -8,6 +8,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -28,7 +29,8 @@ final class FlinkResults implements FinalStateCheck.Exporter {
     }
     long firstKey = Dimension.SELLER.pack(Math.clamp(slice.minSellerId(), 0, Dimension.MAX_ID));
     long endKey = Dimension.SELLER.pack(Math.clamp(slice.maxSellerId(), 0, Dimension.MAX_ID) + 1);
-    List<String> lines = new ArrayList<>(FinalStateCheck.formatCsvLines(view, List.of()));
+    List<String> lines =
+        new ArrayList<>(FinalStateCheck.formatCsvLines(view, Collections.emptyIterator()));
     lines.addAll(linesByKey.subMap(firstKey, endKey).values());
     return lines;
   }

@@ -74,7 +74,7 @@ final class FlinkServer implements Server {
   @Override
   public void loadHistory(Workload workload, PrintWriter out) throws InterruptedException {
     workload.monitor.requireWithin(READY_TIMEOUT, "Flink is ready", gateway::areAllNodesReady);
-    out.println(workload.loadHistory(HISTORY_REQUEST_COUNT));
+    out.println(workload.loadHistory(HISTORY_REQUEST_COUNT, out));
   }
 
   @Override

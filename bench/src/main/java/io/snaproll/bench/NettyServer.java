@@ -60,7 +60,7 @@ final class NettyServer implements Server {
   @Override
   public void loadHistory(Workload workload, PrintWriter out)
       throws IOException, InterruptedException {
-    workload.loadHistory(Integer.MAX_VALUE);
+    workload.loadHistory(Integer.MAX_VALUE, out);
     int bodyLength = estimateMeanAnswerLength(workload, workload.checker.catchUp());
     CpuPinning pinning = new CpuPinning(options.nodeCount, options.coresPerNode);
     List<URI> urls = tileServer.getTileUrls();

@@ -13,7 +13,6 @@ import io.snaproll.bench.NormalizedRows.Item;
 import io.snaproll.bench.NormalizedRows.Order;
 import io.snaproll.bench.Orders.Refund;
 import io.snaproll.bench.Orders.State;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -29,25 +28,6 @@ final class NormalizedModel implements AnswerModel {
   private static final long RATE_DIVISOR = Math.powExact(10L, NormalizedRows.RATE_SCALE);
   private static final long DAY_AND_CURRENCY = Dimension.combineMasks(List.of(DAY, CURRENCY));
 
-  /** The values of one group, with their multiplicities. */
-  private static final class Multiset {
-    private final Int2IntOpenHashMap counts = new Int2IntOpenHashMap(1);
-
-    /** Returns the change of the number of distinct values. */
-    int addValue(int value, int count) {
-      int previousCount = counts.addTo(value, count);
-      if (previousCount + count == 0) {
-        counts.remove(value);
-        return -1;
-      }
-      return previousCount == 0 ? 1 : 0;
-    }
-
-    int findMaximum() {
-      return counts.keySet().intStream().max().orElse(0);
-    }
-  }
-
   /** What the models of all processes of a distributed run have in common. */
   private static final class SharedState {
     final RowVersions dimensionVersions = new RowVersions();
@@ -57,8 +37,8 @@ final class NormalizedModel implements AnswerModel {
     final ViewModel buyers = new ViewModel(View.SELLER_DAILY_BUYERS);
     final ViewModel orderValues = new ViewModel(View.SELLER_DAILY_ORDER_VALUES);
     final ViewModel productSales = new ViewModel(View.SELLER_PRODUCT_SALES);
-    final Long2ObjectOpenHashMap<Multiset> buyersByGroup = new Long2ObjectOpenHashMap<>();
-    final Long2ObjectOpenHashMap<Multiset> amountsByGroup = new Long2ObjectOpenHashMap<>();
+    final Long2ObjectOpenHashMap<IntMultiset> buyersByGroup = new Long2ObjectOpenHashMap<>();
+    final Long2ObjectOpenHashMap<IntMultiset> amountsByGroup = new Long2ObjectOpenHashMap<>();
   }
 
   private final NormalizedRows rows;
@@ -118,7 +98,7 @@ final class NormalizedModel implements AnswerModel {
     long dayKey = Dimension.packKey(order.sellerId(), order.getDay(), 0);
     long rate = rows.computeUnscaledRate(order.currency(), order.getDay());
     shared.usd.addToGroup(dayKey, sign * ((cents * rate + RATE_DIVISOR / 2) / RATE_DIVISOR));
-    Multiset buyerIds = shared.buyersByGroup.computeIfAbsent(dayKey, _ -> new Multiset());
+    IntMultiset buyerIds = shared.buyersByGroup.computeIfAbsent(dayKey, _ -> new IntMultiset());
     shared.buyers.addToGroup(dayKey, buyerIds.addValue(order.buyerId(), sign));
 
     for (int lineNumber = 1; lineNumber <= NormalizedRows.MAX_ITEM_COUNT; lineNumber++) {
@@ -147,7 +127,7 @@ final class NormalizedModel implements AnswerModel {
   }
 
   private void addOrderValue(long key, int cents, int sign) {
-    Multiset amounts = shared.amountsByGroup.computeIfAbsent(key, _ -> new Multiset());
+    IntMultiset amounts = shared.amountsByGroup.computeIfAbsent(key, _ -> new IntMultiset());
     long previousMaximum = shared.orderValues.getStoredValue(key, 2);
     boolean isRemoved = amounts.addValue(cents, sign) < 0;
     long maximum =

@@ -73,7 +73,7 @@ final class PinotServer implements Server, TileServer {
       String table = ProcessGroup.readResource("/pinot/table.json");
       controller.callJson(0, "POST", "/tables", table.replace("KAFKA_PORT", "" + kafkaPort));
     }
-    out.println(workload.loadHistory(HISTORY_REQUEST_COUNT));
+    out.println(workload.loadHistory(HISTORY_REQUEST_COUNT, out));
   }
 
   @Override
@@ -115,7 +115,7 @@ final class PinotServer implements Server, TileServer {
     eventSink.awaitVisibility(0, slice.snapshotId());
     var answer = broker.callJson(0, "POST", "/query/sql", PinotQueries.formatSliceRequest(slice));
     return FinalStateCheck.formatCsvLines(
-        slice.view(), PinotQueries.decodeRows(slice.view().getDimensions(), answer));
+        slice.view(), PinotQueries.decodeRows(slice.view().getDimensions(), answer).iterator());
   }
 
   @Override

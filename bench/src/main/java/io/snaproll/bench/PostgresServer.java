@@ -59,7 +59,7 @@ final class PostgresServer implements Server, TileServer {
       throws IOException, InterruptedException {
     workload.monitor.requireWithin(READY_TIMEOUT, "PostgreSQL is ready", client::isReady);
     client.executeScript(ProcessGroup.readResource("/postgres/history.sql"));
-    out.println(workload.loadHistory(HISTORY_REQUEST_COUNT));
+    out.println(workload.loadHistory(HISTORY_REQUEST_COUNT, out));
     long startNanos = System.nanoTime();
     client.executeScript(
         ProcessGroup.readResource("/postgres/rollups.sql")
@@ -127,7 +127,7 @@ final class PostgresServer implements Server, TileServer {
         view,
         client.queryRows(sql, slice.minSellerId(), slice.maxSellerId()).stream()
             .map(row -> Dimension.decodeRow(view.getDimensions(), row))
-            .toList());
+            .iterator());
   }
 
   @Override

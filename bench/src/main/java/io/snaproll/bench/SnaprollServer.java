@@ -51,7 +51,7 @@ final class SnaprollServer implements Server {
                 .formatted(cluster.endpoints().servingUrls().getFirst(), view));
       }
     }
-    out.println(workload.loadHistory(clusterClient.getHistoryRequestCount()));
+    out.println(workload.loadHistory(clusterClient.getHistoryRequestCount(), out));
   }
 
   /** Creates the pins meanwhile. They are read until the final state is checked. */

@@ -1,9 +1,6 @@
 package io.snaproll.bench;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  * Concurrent reads are safe while nothing is added.
  */
 final class ViewModel {
+  private static final GroupTable NO_GROUPS = new GroupTable();
+
   private final View view;
-  private final Int2ObjectOpenHashMap<Long2ObjectMap<long[]>> groupsByDay =
-      new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<GroupTable> groupsByDay = new Int2ObjectOpenHashMap<>();
   private final List<DenseHistory> denseHistories = new ArrayList<>();
 
   ViewModel(View view) {
@@ -59,33 +57,25 @@ final class ViewModel {
 
   /** The keys for {@link Aggregation#includeStoredGroup}, in ascending order. */
   long[] listStoredKeys() {
-    long[] keys =
-        groupsByDay.values().stream()
-            .flatMapToLong(groups -> groups.keySet().longStream())
-            .toArray();
+    long[] keys = groupsByDay.values().stream().flatMapToLong(GroupTable::streamKeys).toArray();
     Arrays.parallelSort(keys);
     return keys;
   }
 
   void addToGroup(long key, long... measures) {
-    Long2ObjectMap<long[]> groups =
-        groupsByDay.computeIfAbsent(Dimension.DAY.unpack(key), _ -> new Long2ObjectOpenHashMap<>());
-    if (isZero(addMeasures(groups, key, measures))) {
-      groups.remove(key);
-    }
+    groupsByDay
+        .computeIfAbsent(Dimension.DAY.unpack(key), _ -> new GroupTable())
+        .addToGroup(key, measures);
   }
 
   /** Returns 0 for an absent group. */
   long getStoredValue(long key, int valueIndex) {
-    long[] values = getGroups(Dimension.DAY.unpack(key)).get(key);
-    return values == null ? 0 : values[valueIndex];
+    return getGroups(Dimension.DAY.unpack(key)).getSum(key, valueIndex);
   }
 
   void readStoredGroups(int firstDay, int lastDay, DenseHistory.GroupConsumer consumer) {
     for (int day = firstDay; day <= lastDay; day++) {
-      for (Long2ObjectMap.Entry<long[]> group : Long2ObjectMaps.fastIterable(getGroups(day))) {
-        consumer.acceptGroup(group.getLongKey(), group.getValue());
-      }
+      getGroups(day).readGroups(consumer);
     }
   }
 
@@ -105,8 +95,8 @@ final class ViewModel {
     return aggregation.toRows();
   }
 
-  private Long2ObjectMap<long[]> getGroups(int day) {
-    return groupsByDay.getOrDefault(day, Long2ObjectMaps.emptyMap());
+  private GroupTable getGroups(int day) {
+    return groupsByDay.getOrDefault(day, NO_GROUPS);
   }
 
   /** Starts a query that sums over the dimensions that are not in {@code groupBy}. */
@@ -114,32 +104,11 @@ final class ViewModel {
     return new Aggregation(groupBy);
   }
 
-  private static boolean isZero(long[] measures) {
-    for (long measure : measures) {
-      if (measure != 0) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static long[] addMeasures(Long2ObjectMap<long[]> groups, long key, long[] measures) {
-    long[] sums = groups.get(key);
-    if (sums == null) {
-      sums = new long[measures.length];
-      groups.put(key, sums);
-    }
-    for (int index = 0; index < sums.length; index++) {
-      sums[index] = Math.addExact(sums[index], measures[index]);
-    }
-    return sums;
-  }
-
   /** The running sums of one query. */
   final class Aggregation {
     private final List<Dimension> groupBy;
     private final long keyMask;
-    private final Long2ObjectMap<long[]> sums = new Long2ObjectOpenHashMap<>();
+    private final GroupTable sums = new GroupTable();
 
     private Aggregation(List<Dimension> groupBy) {
       this.groupBy = groupBy;
@@ -191,39 +160,41 @@ final class ViewModel {
     }
 
     void includeStoredGroup(long key) {
-      long[] measures = getGroups(Dimension.DAY.unpack(key)).get(key);
-      if (measures != null) {
-        addGroup(key, measures);
-      }
+      getGroups(Dimension.DAY.unpack(key)).readGroup(key, this::addGroup);
     }
 
     /** Returns the rows in the API's default order. */
     List<List<@Nullable Object>> toRows() {
-      return streamKeys().mapToObj(this::toRow).toList();
+      return streamRows().toList();
+    }
+
+    Stream<List<@Nullable Object>> streamRows() {
+      return streamKeys().mapToObj(this::toRow);
     }
 
     /** Returns the rows with the highest last measure. Ties are in the default order. */
     List<List<@Nullable Object>> toTopRows(int rowCount) {
       int measureIndex = view.measureNames.size() - 1;
       long[] keys = streamKeys().toArray();
-      long[] negatedSums = Arrays.stream(keys).map(key -> -sums.get(key)[measureIndex]).toArray();
+      long[] negatedSums =
+          Arrays.stream(keys).map(key -> -sums.getSum(key, measureIndex)).toArray();
       LongArrays.radixSort(negatedSums, keys);
       return Arrays.stream(keys).limit(rowCount).mapToObj(this::toRow).toList();
     }
 
     private LongStream streamKeys() {
-      return sums.keySet().longStream().filter(key -> sums.get(key)[0] != 0).sorted();
+      return sums.streamKeys().filter(key -> sums.getSum(key, 0) != 0).sorted();
     }
 
     private List<@Nullable Object> toRow(long key) {
       List<@Nullable Object> row = new ArrayList<>();
       groupBy.forEach(dimension -> row.add(dimension.getValue(key)));
-      row.addAll(view.computeMeasures(sums.get(key)));
+      row.addAll(view.computeMeasures(sums.getSums(key)));
       return row;
     }
 
     private void addGroup(long key, long[] measures) {
-      addMeasures(sums, key & keyMask, measures);
+      sums.addToGroup(key & keyMask, measures);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.snaproll.bench;
 
+import java.io.PrintWriter;
 import java.util.List;
 
 /** The event stream of one run, wired to its model and checker. Used by the main thread. */
@@ -25,9 +26,9 @@ final class Workload implements AutoCloseable {
   }
 
   /** Loads the history with {@code requestCount} requests in flight, and returns a report. */
-  String loadHistory(int requestCount) throws InterruptedException {
+  String loadHistory(int requestCount, PrintWriter progressOut) throws InterruptedException {
     return events.loadHistory(
-        dataset.dimensionRowCount() + dataset.historyEventCount(), requestCount);
+        dataset.dimensionRowCount() + dataset.historyEventCount(), requestCount, progressOut);
   }
 
   /** Formats {@code byteCount} of state for each event so far, apart from the dimensions' rows. */
