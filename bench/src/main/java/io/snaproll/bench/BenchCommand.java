@@ -162,6 +162,21 @@ final class BenchCommand implements Callable<Integer> {
   private List<BulkRunner.Operation> bulkOperations = new ArrayList<>();
 
   @Option(
+      names = "--floods",
+      paramLabel = "NAME",
+      split = ",",
+      description =
+          "After the run with --query-rate, repeats it beside each of these floods of expensive"
+              + " reads: ${COMPLETION-CANDIDATES}.")
+  private List<AnalystLoad.Flood> floods = new ArrayList<>();
+
+  @Option(
+      names = "--analysts",
+      description = "Clients of --floods, over all nodes.",
+      converter = Main.PositiveInt.class)
+  private int analystCount = 24;
+
+  @Option(
       names = "--drills",
       paramLabel = "NAME",
       split = ",",
@@ -345,6 +360,13 @@ final class BenchCommand implements Callable<Integer> {
         bulkOperations.isEmpty() || (queryRate != null && drills.isEmpty()),
         "--bulk=" + bulkOperations + " needs --query-rate, and no --drills");
     requireOption(
+        floods.isEmpty()
+            || (isSnaproll
+                && queryRate != null
+                && drills.isEmpty()
+                && tailOptions.drills.isEmpty()),
+        "--floods=" + floods + " needs --query-rate and --server=snaproll, and excludes drills");
+    requireOption(
         serverKind == Server.Kind.SNAPROLL
             || (nodeUrls.isEmpty() && lake == null && drills.isEmpty() && bulkOperations.isEmpty()),
         "--server=" + serverKind + " excludes --url, --lake, --drills and --bulk");
@@ -416,8 +438,10 @@ final class BenchCommand implements Callable<Integer> {
             || (tileMix == TileMix.STANDARD
                 && drills.isEmpty()
                 && tailOptions.drills.isEmpty()
+                && floods.isEmpty()
                 && bulkOperations.isEmpty()),
-        "--tiles, --drills, --tail-drills and --bulk need seller_daily_revenue in --views");
+        "--tiles, --drills, --tail-drills, --floods and --bulk need seller_daily_revenue in"
+            + " --views");
   }
 
   private void validateTailOptions() {
@@ -565,12 +589,40 @@ final class BenchCommand implements Callable<Integer> {
         workload.events.start(eventRate, requestRate);
       }
       int score = measureScore(runner, out);
+      for (AnalystLoad.Flood flood : floods) {
+        if (!reportFlood(flood, (SnaprollServer) server, workload, runner, out)) {
+          score = 0;
+        }
+      }
       if (!bulkOperations.isEmpty()) {
         out.println();
         new BulkRunner(workload, ((SnaprollServer) server).client, queryLoad)
             .runOperations(bulkOperations, warmUpRate, out);
       }
       return "highest passing rate: " + score + " queries/s";
+    }
+  }
+
+  /** Returns whether the held rate passed beside {@code flood}. */
+  private boolean reportFlood(
+      AnalystLoad.Flood flood,
+      SnaprollServer server,
+      Workload workload,
+      StepRunner runner,
+      PrintWriter out)
+      throws InterruptedException {
+    out.printf("%nflood of %d analysts: %s%n", analystCount, flood);
+    try (var load =
+        new AnalystLoad(
+            server.cluster.endpoints(),
+            workload.marketplace,
+            analystCount,
+            flood.operations,
+            workload.monitor)) {
+      boolean hasPassed =
+          runner.reportStep("beside " + flood, requireNonNull(queryRate), stepDuration, Mode.HOLD);
+      out.println("  " + load.formatReport());
+      return hasPassed;
     }
   }
 

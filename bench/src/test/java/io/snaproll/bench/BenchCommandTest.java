@@ -91,6 +91,7 @@ class BenchCommandTest {
     assertThat(runMain("bench", "--event-rate", "-1").output()).contains("--event-rate=-1");
     assertThat(runMain("bench", "--ingest", "950001").output()).contains("--ingest=[950001]");
     assertThat(runMain("bench", "--bulk", "export").output()).contains("needs --query-rate");
+    assertThat(runMain("bench", "--floods", "mixed").output()).contains("needs --query-rate");
     assertThat(runMain("bench", "--products", "9").output()).contains("--workload=normalized");
     assertThat(runMain("bench", "--sellers", "9").output()).contains("--sellers=9");
     assertThat(runMain("bench", "--drills", "flood").output()).contains("'flood'", "kill-leader");
