@@ -9,3 +9,5 @@ An independent tester removed private rows from a view and granted its child, in
 **Tests.** `ViewDependencyTest.aGrantBesideAParentsReplacementOpensOnlyTheNewQuery`. `RandomDdlTest` identified a view by its own text, which a dependant keeps; it now compares the ancestors too.
 
 **Cost.** If such a replacement fails, the view needs another `GRANT`.
+
+**A regression.** So the upgrade removed a grant that release 4 had served since such a failure. In DDL from before feature level 5, the grant now takes effect when the replacement fails. Until `snaproll upgrade` the new nodes refuse such a change, because a replay cannot tell theirs from release 4's. Test: `SharedTableGrantTest.grantOfRelease4BesideAReplacementOpensTheQueryThatRemains`.

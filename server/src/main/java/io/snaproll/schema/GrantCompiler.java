@@ -1,6 +1,7 @@
 package io.snaproll.schema;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Joiner;
 import com.google.common.collect.Iterables;
 import io.snaproll.schema.syntax.Token;
 import io.snaproll.schema.syntax.TokenReader;
@@ -8,9 +9,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Compiles GRANT and REVOKE. Only a token names the dimension that limits its seller, so a new
@@ -18,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * uses it.
  */
 final class GrantCompiler {
-  /** {@code filterColumn} is the dimension of WITH ROWS BY. */
-  record ViewGrant(Grant grant, @Nullable String filterColumn) {}
-
   /** A GRANT or a REVOKE, as it narrows the earlier definitions of a lineage and of a name. */
   record GrantLimit(int lineageId, String viewName, Grant grant) {}
 
@@ -33,7 +33,8 @@ final class GrantCompiler {
   private final List<DeclaredView> views;
   private final Function<String, List<DeclaredView>> viewFinder;
   private final int firstViewId;
-  private final boolean validatesGrants;
+  private final List<Table> tables;
+  private final ScriptContext script;
 
   /**
    * {@code tables} and {@code views} are the lists that the script's statements change.
@@ -47,14 +48,15 @@ final class GrantCompiler {
       List<DeclaredView> views,
       Function<String, List<DeclaredView>> viewFinder,
       int firstViewId,
-      boolean validatesGrants) {
+      ScriptContext script) {
     this.baseGrants = baseGrants;
     grants = new HashMap<>(baseGrants);
     isolation = new GrantedIsolation(tables, views, grants);
     this.views = views;
     this.viewFinder = viewFinder;
     this.firstViewId = firstViewId;
-    this.validatesGrants = validatesGrants;
+    this.tables = tables;
+    this.script = script;
   }
 
   Map<Integer, ViewGrant> copyGrants() {
@@ -65,23 +67,27 @@ final class GrantCompiler {
     return List.copyOf(limits);
   }
 
-  /** Refuses table DDL that ends the isolation of a granted view. */
-  void validateTableChanges(List<Table> baseTables) {
-    GrantedIsolation baseIsolation = new GrantedIsolation(baseTables, views, grants);
-    for (DeclaredView view : Iterables.filter(views, isolation::hasOwnRowsGrant)) {
-      List<String> exposed = new ArrayList<>(isolation.listExposedDimensions(view));
-      if (exposed.isEmpty()) {
+  /**
+   * Closes each dimension whose isolation the script's table DDL has ended, until the next GRANT.
+   * New DDL is refused if the grant is meant for that dimension.
+   */
+  void closeExposedDimensions() {
+    for (DeclaredView view : views) {
+      ViewGrant grant = grants.get(view.id());
+      List<String> exposed = grant == null ? List.of() : isolation.listExposedDimensions(view);
+      if (grant == null || exposed.isEmpty()) {
         continue;
       }
-      exposed.retainAll(isolation.listSellerDimensions(view));
-      if (view.id() < firstViewId) {
-        exposed.removeAll(baseIsolation.listExposedDimensions(view));
+      if (script.isNew() && grant.grant() == Grant.OWN_ROWS) {
+        for (String name : isolation.listOpenSellerDimensions(view)) {
+          if (exposed.contains(name)) {
+            throw new SchemaException(
+                "view %s is granted to sellers by its dimension %s, and the change ties the rows of a table that it reads to sellers, so that one could read another's values; REVOKE the grant first"
+                    .formatted(view, name));
+          }
+        }
       }
-      if (!exposed.isEmpty()) {
-        throw new SchemaException(
-            "view %s is granted to sellers by its dimension %s, and the change ties the rows of a table that it reads to sellers, so that one could read another's values; REVOKE the grant first"
-                .formatted(view, exposed.getFirst()));
-      }
+      grants.put(view.id(), grant.closeDimensions(exposed));
     }
   }
 
@@ -96,16 +102,30 @@ final class GrantCompiler {
     for (DeclaredView view : Iterables.filter(views, view -> view.id() < firstViewId)) {
       DeclaredView newest = newestByLineageId.getOrDefault(view.lineageId(), view);
       if (newest.id() >= firstViewId && newest.queryId() != view.queryId()) {
-        ViewGrant base = baseGrants.get(view.id());
-        grants.computeIfPresent(
-            view.id(),
-            (_, grant) -> base != null && base.grant.includes(grant.grant) ? grant : base);
+        grants.computeIfPresent(view.id(), (_, grant) -> limitToBase(view, grant));
       }
     }
   }
 
+  private ViewGrant limitToBase(DeclaredView view, ViewGrant grant) {
+    ViewGrant base = baseGrants.getOrDefault(view.id(), ViewGrant.NONE);
+    if (base.grant().includes(grant.grant())) {
+      return base.grant() == grant.grant() ? grant.closeDimensions(base.closedDimensions()) : grant;
+    }
+    script.requireRelease5Rules(
+        "granting view %s in the change that gives it or a parent a new definition"
+            .formatted(view));
+    return script.hasRelease5Rules() ? base : base.withFallback(grant);
+  }
+
+  /** Ends the wait of a view's grant for its replacement, which has failed. */
+  void applyFallback(DeclaredView view) {
+    grants.computeIfPresent(
+        view.id(), (_, grant) -> Objects.requireNonNullElse(grant.fallback(), grant));
+  }
+
   void grantOwnRows(DeclaredView view) {
-    grants.put(view.id(), new ViewGrant(Grant.OWN_ROWS, null));
+    grants.put(view.id(), new ViewGrant(Grant.OWN_ROWS, null, Set.of()));
   }
 
   /** Refuses a new definition that does not isolate the sellers by the granted dimension. */
@@ -114,10 +134,10 @@ final class GrantCompiler {
     if (grant == null) {
       return;
     }
-    if (validatesGrants
-        && grant.grant == Grant.OWN_ROWS
+    if (script.isNew()
+        && grant.grant() == Grant.OWN_ROWS
         && previous.definitionId() != replacement.definitionId()) {
-      String column = Iterables.getFirst(isolation.listSellerDimensions(previous), null);
+      String column = Iterables.getFirst(isolation.listOpenSellerDimensions(previous), null);
       View view = replacement.compileView();
       if (column != null && (view.findDimensionIndex(column) < 0 || !view.isIsolatedBy(column))) {
         throw new SchemaException(
@@ -129,8 +149,21 @@ final class GrantCompiler {
                         ? "lacks that dimension"
                         : "lets a row of one of its tables reach the groups of several sellers"));
       }
+      if (column != null) {
+        requireSharedTables(replacement, column, grant, "REVOKE the grant before the new definition, and after it apply");
+      }
     }
-    grants.put(replacement.id(), grant);
+    ViewGrant inherited = grant.withFallback(null);
+    // Release 4 decided by the new plan alone.
+    if (!script.hasRelease5Rules() && previous.queryId() != replacement.queryId()) {
+      inherited = new ViewGrant(grant.grant(), grant.filterColumn(), grant.sharedTableIds());
+    }
+    grants.put(replacement.id(), applySharing(replacement, inherited));
+  }
+
+  /** Before feature level 5, a stored grant shares all reference data of its view. */
+  private ViewGrant applySharing(DeclaredView view, ViewGrant grant) {
+    return isolation.applySharing(view, grant, !script.hasRelease5Rules());
   }
 
   /** Returns false, and reads nothing, if the statement is neither GRANT nor REVOKE. */
@@ -152,8 +185,17 @@ final class GrantCompiler {
     boolean hasAllRows = tokens.acceptAll("with", "all", "rows");
     String filterColumn =
         !hasAllRows && tokens.acceptAll("with", "rows", "by") ? reader.readName() : null;
+    Set<Integer> sharedTableIds = Set.of();
+    if (!hasAllRows && tokens.accept("sharing")) {
+      script.requireRelease5Rules("GRANT with SHARING");
+      sharedTableIds =
+          tokens.readList(reader::readName).stream()
+              .map(name -> TableStatements.getTable(tables, name).id())
+              .collect(Collectors.toUnmodifiableSet());
+    }
     requireEnd(tokens, "GRANT", "to");
-    ViewGrant grant = new ViewGrant(hasAllRows ? Grant.ALL_ROWS : Grant.OWN_ROWS, filterColumn);
+    ViewGrant grant =
+        new ViewGrant(hasAllRows ? Grant.ALL_ROWS : Grant.OWN_ROWS, filterColumn, sharedTableIds);
     names.forEach(name -> grantViews(viewFinder.apply(name), grant));
     return true;
   }
@@ -163,18 +205,23 @@ final class GrantCompiler {
   }
 
   /** A GRANT that follows a replacement in one script opens no more of the old definition. */
-  private void grantViews(List<DeclaredView> namedViews, ViewGrant grant) {
-    addLimit(namedViews.getFirst(), grant.grant);
+  private void grantViews(List<DeclaredView> namedViews, ViewGrant stated) {
+    addLimit(namedViews.getFirst(), stated.grant());
     boolean isForNewestOnly = namedViews.getLast().id() >= firstViewId;
     for (DeclaredView view : namedViews) {
+      ViewGrant tied = stated.closeDimensions(isolation.listTiedDimensions(view));
       if (!isForNewestOnly || view.id() >= firstViewId) {
-        if (validatesGrants && grant.grant == Grant.OWN_ROWS) {
-          checkFilterColumn(view, grant.filterColumn);
+        if (script.isNew() && stated.grant() == Grant.OWN_ROWS) {
+          validateGrant(view, tied);
         }
-        grants.put(view.id(), grant);
+        grants.put(view.id(), applySharing(view, tied));
       } else {
         grants.computeIfPresent(
-            view.id(), (_, old) -> grant.grant.includes(old.grant) ? old : grant);
+            view.id(),
+            (_, old) ->
+                stated.grant().includes(old.grant())
+                    ? old.withFallback(null)
+                    : applySharing(view, tied));
       }
     }
   }
@@ -205,11 +252,12 @@ final class GrantCompiler {
             .formatted(
                 keyword,
                 Ascii.toUpperCase(preposition),
-                keyword.equals("GRANT") ? " [WITH ALL ROWS | WITH ROWS BY dimension]" : ""));
+                keyword.equals("GRANT") ? " [WITH ALL ROWS | [WITH ROWS BY dimension] [SHARING table, ...]]" : ""));
   }
 
   /** Refuses a grant under which no seller's read could succeed. */
-  private void checkFilterColumn(DeclaredView declared, @Nullable String statedColumn) {
+  private void validateGrant(DeclaredView declared, ViewGrant grant) {
+    String statedColumn = grant.filterColumn();
     View view = declared.compileView();
     Set<String> columns =
         statedColumn == null
@@ -227,9 +275,11 @@ final class GrantCompiler {
                   + " filter by another dimension, add WITH ROWS BY and its name")
               .formatted(view, columns.isEmpty() ? "to filter by" : String.join(" or ", columns)));
     }
-    if (dimensions.stream()
-        .noneMatch(
-            name -> view.isIsolatedBy(name) && isolation.isStillIsolatedBy(declared, name))) {
+    List<String> isolating =
+        dimensions.stream()
+            .filter(name -> view.isIsolatedBy(name) && !grant.closedDimensions().contains(name))
+            .toList();
+    if (isolating.isEmpty()) {
       throw new SchemaException(
           ("view %s cannot be granted to sellers, because a row of one of its tables can reach the"
                + " groups of several. Join each table on the sellers' dimension or on a primary"
@@ -237,6 +287,33 @@ final class GrantCompiler {
                + " dimension's name with it, as in AND r.seller_id = o.seller_id")
               .formatted(view));
     }
+    // The sellers' dimension decides, so that another cannot hide a refusal of their tokens.
+    String dimensionName =
+        isolating.stream()
+            .filter(name -> Ascii.equalsIgnoreCase(name, GrantedIsolation.USUAL_FILTER_COLUMN))
+            .findAny()
+            .orElse(isolating.getFirst());
+    requireSharedTables(declared, dimensionName, grant, "apply");
+  }
+
+  private void requireSharedTables(
+      DeclaredView view, String dimensionName, ViewGrant grant, String remedy) {
+    List<Table> unshared = isolation.listUnsharedTables(view, dimensionName, grant);
+    if (unshared.isEmpty()) {
+      return;
+    }
+    Stream<Table> shared =
+        grant.sharedTableIds().stream().sorted().map(tables::get).filter(table -> !table.isDropped());
+    throw new SchemaException(
+        "view %s cannot be granted to sellers, because one row of %s can reach several values of %s. If every seller may see what the view takes from any row of it, %s%s GRANT SELECT ON %1$s TO seller%s SHARING %s. Otherwise join it on the sellers' dimension too"
+            .formatted(
+                view,
+                Joiner.on(" or ").join(unshared),
+                dimensionName,
+                script.hasRelease5Rules() ? "" : "run snaproll upgrade, and then ",
+                remedy,
+                grant.filterColumn() == null ? "" : " WITH ROWS BY " + grant.filterColumn(),
+                Joiner.on(", ").join(Stream.concat(shared, unshared.stream()).toList())));
   }
 
   /** Forgets the grant of a view that is dropped. */

@@ -2,26 +2,30 @@ package io.snaproll.schema;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
-import io.snaproll.schema.GrantCompiler.ViewGrant;
 import io.snaproll.schema.syntax.Expression.Slot;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Relates the {@link SellerIsolation} of views to their grants and to the present tables. A view
- * keeps the isolation of its plan until a table that it reads gets a column that ties its rows to
- * sellers; other tables have no effect on what the view shows. The methods need a {@link
+ * Relates the {@link SellerIsolation} of views to their grants and to the present tables. Only a
+ * grant shares a table among sellers. Column names can merely close a dimension of a grant: when a
+ * table of the view has a column that ties its rows to sellers. The methods need a {@link
  * CompilerThread}.
  */
 final class GrantedIsolation {
-  private static final String USUAL_FILTER_COLUMN = "seller_id";
+  static final String USUAL_FILTER_COLUMN = "seller_id";
 
   private final List<Table> tables;
   private final List<DeclaredView> views;
@@ -91,44 +95,103 @@ final class GrantedIsolation {
     return grant != null && grant.grant() == Grant.OWN_ROWS;
   }
 
-  /** Applies the rule of a new GRANT, for which all tables count. */
-  boolean isStillIsolatedBy(DeclaredView view, String dimensionName) {
-    return view.findPlan() == null || isIsolated(view, dimensionName, tables, Set.of());
+  /** Returns those of {@link #listSellerDimensions} that the view's grant has not closed. */
+  List<String> listOpenSellerDimensions(DeclaredView view) {
+    Set<String> closed = grants.getOrDefault(view.id(), ViewGrant.NONE).closedDimensions();
+    return listSellerDimensions(view).stream().filter(name -> !closed.contains(name)).toList();
+  }
+
+  /** Returns the dimensions that the present tables close in a new GRANT, for which all count. */
+  List<String> listTiedDimensions(DeclaredView view) {
+    return Stream.concat(
+            listPlannedDimensions(view).stream()
+                .filter(name -> findReferenceTableIds(view, name, tables, Set.of()) == null),
+            listExposedDimensions(view).stream())
+        .toList();
   }
 
   /**
-   * Returns the defect of a view that some tokens could read by their filter, and no longer can.
+   * Returns {@code grant} without the dimensions that need a table that it does not share. It
+   * shares tables of exchange rates, and with {@code sharesAllTables} all reference data.
    */
+  ViewGrant applySharing(DeclaredView view, ViewGrant grant, boolean sharesAllTables) {
+    ViewGrant result = grant;
+    for (String name : listPlannedDimensions(view)) {
+      if (!grant.closedDimensions().contains(name)) {
+        Set<Integer> ids = findReferenceTableIds(view, name, List.of(), Set.of());
+        if (ids != null) {
+          result =
+              result.shareTables(
+                  Sets.filter(ids, id -> sharesAllTables || hasOnlyExchangeRates(tables.get(id))));
+        }
+        if (ids == null || !result.sharedTableIds().containsAll(ids)) {
+          result = result.closeDimensions(List.of(name));
+        }
+      }
+    }
+    return result;
+  }
+
+  /** Returns the tables that {@code grant} must also share to open the dimension. */
+  List<Table> listUnsharedTables(DeclaredView view, String dimensionName, ViewGrant grant) {
+    Set<Integer> ids =
+        view.findPlan() == null ? null : findReferenceTableIds(view, dimensionName, List.of(), Set.of());
+    return Objects.requireNonNullElse(ids, Set.<Integer>of()).stream()
+        .filter(id -> !grant.sharedTableIds().contains(id))
+        .sorted()
+        .map(tables::get)
+        .filter(table -> !hasOnlyExchangeRates(table))
+        .toList();
+  }
+
+  /** One value for each time and currency leaves no column that could name a row's owner. */
+  private static boolean hasOnlyExchangeRates(Table table) {
+    List<Column> key = Lists.transform(table.keyColumnIndexes(), table.columns()::get);
+    Predicate<Column> isCurrency = column -> Ascii.toLowerCase(column.name()).contains("currency");
+    return key.stream().anyMatch(isCurrency)
+        && key.stream().allMatch(isCurrency.or(column -> column.type().isTemporal()))
+        && table.listVisibleColumnIndexes().stream()
+                .filter(i -> i != table.versionColumnIndex())
+                .filter(i -> !table.keyColumnIndexes().contains(i))
+                .count()
+            <= 1;
+  }
+
+  private static List<String> listPlannedDimensions(DeclaredView view) {
+    ViewPlan plan = view.findPlan();
+    return plan == null ? List.of() : plan.output().isolatingDimensions();
+  }
+
+  /** Returns the defect of a view whose grant refuses the tokens that it is meant for. */
   @Nullable ViewDefect findLoss(DeclaredView view) {
-    List<String> exposed = listExposedDimensions(view);
-    List<String> reported =
-        exposed.isEmpty()
-            ? exposed
-            : listSellerDimensions(view).stream().filter(exposed::contains).toList();
-    boolean isClosed = reported.isEmpty() && isClosedByRebuild(view);
-    if (exposed.isEmpty() && !isClosed) {
+    if (!hasOwnRowsGrant(view)) {
       return null;
     }
-    String message =
-        isClosed
-            ? "view %1$s is granted, but release 0.4 rebuilt it while another table had the sellers' dimension and the key of its reference table; drop that table or rename its column, and apply REFRESH MATERIALIZED VIEW %1$s"
-                .formatted(view)
-            : "view %s no longer keeps the values of %s apart, because a table that it reads has got a column that ties its rows to sellers; REVOKE the grant, and join that table on the sellers' dimension"
-                .formatted(view, String.join(" and ", exposed));
-    return new ViewDefect(
-        view.id(),
-        ViewDefect.Kind.LOST_ISOLATION,
-        message,
-        false,
-        exposed.stream().map(view.compileView()::findDimensionIndex).toList(),
-        isClosed || !reported.isEmpty());
+    Set<String> closed = grants.getOrDefault(view.id(), ViewGrant.NONE).closedDimensions();
+    List<String> lost =
+        closed.isEmpty()
+            ? List.of()
+            : listSellerDimensions(view).stream().filter(closed::contains).toList();
+    String message;
+    if (!lost.isEmpty()
+        && (listOpenSellerDimensions(view).isEmpty()
+            || !Collections.disjoint(lost, listExposedDimensions(view)))) {
+      message =
+          "view %s no longer keeps the values of %s apart, because a table that it reads has got a column that ties its rows to sellers; REVOKE the grant, and join that table on the sellers' dimension"
+              .formatted(view, String.join(" and ", lost));
+    } else if (isClosedByRebuild(view)) {
+      message =
+          "view %1$s is granted, but release 0.4 rebuilt it while another table had the sellers' dimension and the key of its reference table; drop that table or rename its column, and apply REFRESH MATERIALIZED VIEW %1$s"
+              .formatted(view);
+    } else {
+      return null;
+    }
+    return new ViewDefect(view.id(), ViewDefect.Kind.LOST_ISOLATION, message, false);
   }
 
   /** The plan of such a view already refuses the tokens. */
   private boolean isClosedByRebuild(DeclaredView declared) {
-    if (declared.id() == declared.definitionId()
-        || declared.findPlan() == null
-        || !hasOwnRowsGrant(declared)) {
+    if (declared.id() == declared.definitionId() || declared.findPlan() == null) {
       return false;
     }
     View view = declared.compileView();
@@ -142,15 +205,10 @@ final class GrantedIsolation {
 
   /** Returns the dimensions whose isolation a change of the view's own tables has ended. */
   List<String> listExposedDimensions(DeclaredView view) {
-    ViewPlan plan = view.findPlan();
-    if (plan == null || !hasNewOwnerColumn(view, plan.output().isolatingDimensions())) {
-      return List.of();
-    }
-    return view.compileView().dimensions().stream()
-        .map(Column::name)
-        .filter(plan.output().isolatingDimensions()::contains)
-        .filter(name -> !isIsolatedByOwnTables(view, name))
-        .toList();
+    List<String> names = listPlannedDimensions(view);
+    return names.isEmpty() || !hasNewOwnerColumn(view, names)
+        ? List.of()
+        : names.stream().filter(name -> !isIsolatedByOwnTables(view, name)).toList();
   }
 
   /** Another table counts only if one of the view's has got its key since the declaration. */
@@ -166,7 +224,7 @@ final class GrantedIsolation {
                     SellerTables.hasNewParent(table, tables.get(table.id()), tables, dimensionName))
             .map(Table::id)
             .collect(Collectors.toSet());
-    return isIsolated(view, dimensionName, ownTables, newChildIds);
+    return findReferenceTableIds(view, dimensionName, ownTables, newChildIds) != null;
   }
 
   /** It binds nothing, and may also count a table that the view does not read. */
@@ -194,15 +252,16 @@ final class GrantedIsolation {
     view.source().inputs().views().forEach(input -> addNewColumnNames(input, names, visitedIds));
   }
 
-  private static boolean isIsolated(
+  private static @Nullable Set<Integer> findReferenceTableIds(
       DeclaredView view,
       String dimensionName,
       List<Table> tables,
       Set<Integer> otherSellerTableIds) {
     Relation relation = view.bindDeclaration().relation();
     int index = Iterables.indexOf(relation.fields(), field -> field.name().equals(dimensionName));
-    return index >= 0
-        && SellerIsolation.isIsolating(
+    return index < 0
+        ? null
+        : SellerIsolation.findReferenceTableIds(
             relation, dimensionName, new Slot(index), tables, otherSellerTableIds);
   }
 }

@@ -2,7 +2,6 @@ package io.snaproll.schema;
 
 import com.google.common.collect.Comparators;
 import io.snaproll.schema.GrantCompiler.GrantLimit;
-import io.snaproll.schema.GrantCompiler.ViewGrant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +18,7 @@ final class PastGrants {
   /** Returns the grants of the first of the consecutive {@code versions}, by view id. */
   static Map<Integer, ViewGrant> computeGrants(List<ViewSet> versions) {
     List<DeclaredView> views = versions.getFirst().views();
-    Map<Integer, Grant> grantsByQueryId = new HashMap<>();
+    Map<Integer, ViewGrant> grantsByQueryId = new HashMap<>();
     for (ViewSet version : versions) {
       Map<Integer, Grant> limitsByLineageId = new HashMap<>();
       Map<String, Grant> limitsByName = new HashMap<>();
@@ -32,7 +31,8 @@ final class PastGrants {
             Comparators.min(
                 limitsByLineageId.getOrDefault(view.lineageId(), Grant.ALL_ROWS),
                 limitsByName.getOrDefault(view.name(), Grant.ALL_ROWS));
-        grantsByQueryId.merge(view.queryId(), limit, Comparators::min);
+        grantsByQueryId.put(
+            view.queryId(), grantsByQueryId.getOrDefault(view.queryId(), ViewGrant.NONE).limitTo(limit));
       }
       // A named view has a lower id than its replacement, and decides.
       for (DeclaredView view : version.views().reversed()) {
@@ -40,19 +40,20 @@ final class PastGrants {
       }
     }
     ViewSet last = versions.getLast();
-    Map<Integer, Grant> successorsByLineageId = new HashMap<>();
-    Map<String, Grant> successorsByName = new HashMap<>();
+    Map<Integer, ViewGrant> successorsByLineageId = new HashMap<>();
+    Map<String, ViewGrant> successorsByName = new HashMap<>();
     for (DeclaredView view : last.listNamedViews()) {
       successorsByLineageId.put(view.lineageId(), last.getGrant(view.id()));
       successorsByName.put(view.name(), last.getGrant(view.id()));
     }
     Map<Integer, ViewGrant> grantsById = new HashMap<>();
     for (DeclaredView view : views) {
-      Grant limit =
+      ViewGrant successor =
           successorsByLineageId.getOrDefault(
-              view.lineageId(), successorsByName.getOrDefault(view.name(), Grant.NONE));
-      Grant grant = grantsByQueryId.getOrDefault(view.queryId(), Grant.NONE);
-      grantsById.put(view.id(), new ViewGrant(Comparators.min(grant, limit), null));
+              view.lineageId(), successorsByName.getOrDefault(view.name(), ViewGrant.NONE));
+      ViewGrant grant = grantsByQueryId.getOrDefault(view.queryId(), ViewGrant.NONE);
+      grantsById.put(
+          view.id(), grant.limitTo(successor.grant()).closeDimensions(successor.closedDimensions()));
     }
     return grantsById;
   }

@@ -160,7 +160,23 @@ public final class Schema {
   }
 
   public Grant getGrant(View view) {
-    return viewSet.getGrant(view.id());
+    return viewSet.getGrant(view.id()).grant();
+  }
+
+  /**
+   * Returns whether a seller may read those rows of the view that have one value of {@code
+   * dimensionName}, or all rows if that is null. Every read of a seller depends on this.
+   */
+  public boolean permitsSellerRead(View view, @Nullable String dimensionName) {
+    ViewGrant grant = viewSet.getGrant(view.id());
+    return switch (grant.grant()) {
+      case NONE -> false;
+      case OWN_ROWS ->
+          dimensionName != null
+              && view.isIsolatedBy(dimensionName)
+              && !grant.closedDimensions().contains(dimensionName);
+      case ALL_ROWS -> true;
+    };
   }
 
   public Optional<Table> findTable(String name) {
@@ -234,23 +250,14 @@ public final class Schema {
   /** Returns the defects of the named views, by view id. It needs no data. */
   public List<ViewDefect> listDefects() {
     return viewSet.listNamedViews().stream()
-        .flatMap(view -> Stream.ofNullable(findDefect(view.id(), viewSet.getGrant(view.id()))))
+        .flatMap(view -> Stream.ofNullable(findAnyDefect(view.id())))
         .toList();
   }
 
   /** Returns the defect for which no caller may read the view at this version's snapshots. */
   public @Nullable ViewDefect findDefect(View view) {
-    return findDefect(view.id(), Grant.NONE);
-  }
-
-  /** Like {@link #findDefect(View)}, for the callers for whom {@code grant} is meant. */
-  public @Nullable ViewDefect findDefect(int viewId, Grant grant) {
-    ViewDefect defect = findAnyDefect(viewId);
-    return defect == null
-            || !defect.isReported()
-            || (defect.kind() == ViewDefect.Kind.LOST_ISOLATION && grant != Grant.OWN_ROWS)
-        ? null
-        : defect;
+    ViewDefect defect = findAnyDefect(view.id());
+    return defect == null || defect.kind() == ViewDefect.Kind.LOST_ISOLATION ? null : defect;
   }
 
   /** Returns the defect of a named view, whichever reads it affects. */

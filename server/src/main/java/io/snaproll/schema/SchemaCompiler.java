@@ -124,6 +124,7 @@ final class SchemaCompiler {
       throw new SchemaException("the schema change has no statement");
     }
     tableStatements.finishScript();
+    viewStatements.finishStatements();
     return createSchema();
   }
 

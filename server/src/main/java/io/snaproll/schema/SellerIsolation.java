@@ -1,6 +1,7 @@
 package io.snaproll.schema;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.snaproll.schema.Relation.Term;
 import io.snaproll.schema.ViewPlan.Field;
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A <em>child:</em> its row names a unique key of an owned table or of another child, as a
  *       refund names its order.
  *   <li><em>Reference data:</em> other rows name its unique key, as an order names an exchange
- *       rate; nothing aggregates it before that; and it is none of the {@link SellerTables}.
+ *       rate; nothing aggregates it before that; and it is none of the {@link SellerTables}. No
+ *       proof shows that its rows are public, so a {@link ViewGrant} must share it.
  * </ul>
  *
  * <p>An aggregate must group, and a rank partition, by the value that owns its rows, or by the key
@@ -83,22 +85,25 @@ final class SellerIsolation {
   /** {@code tables} are all of the schema. */
   static boolean isIsolating(
       Relation view, String dimensionName, Expression dimension, List<Table> tables) {
-    return isIsolating(view, dimensionName, dimension, tables, Set.of());
+    return findReferenceTableIds(view, dimensionName, dimension, tables, Set.of()) != null;
   }
 
-  /** {@code otherSellerTableIds} are no reference data, whatever follows from {@code tables}. */
-  static boolean isIsolating(
+  /**
+   * Returns the tables that the proof uses as reference data, or null if there is no proof.
+   *
+   * @param otherSellerTableIds no reference data, whatever follows from {@code tables}
+   */
+  static @Nullable Set<Integer> findReferenceTableIds(
       Relation view,
       String dimensionName,
       Expression dimension,
       List<Table> tables,
       Set<Integer> otherSellerTableIds) {
-    return new SellerIsolation(
-            dimensionName,
-            view.streamTables().count() > 1 || hasRank(view),
-            tables,
-            otherSellerTableIds)
-        .isDivided(view, new Key(List.of(Set.of(dimension)), List.of()), List.of());
+    boolean checksClaims = view.streamTables().count() > 1 || hasRank(view);
+    var proof = new SellerIsolation(dimensionName, checksClaims, tables, otherSellerTableIds);
+    return proof.isDivided(view, new Key(List.of(Set.of(dimension)), List.of()), List.of())
+        ? Maps.filterValues(proof.keysByTableId, REFERENCE::equals).keySet()
+        : null;
   }
 
   private static boolean hasRank(Relation relation) {

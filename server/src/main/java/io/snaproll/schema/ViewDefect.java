@@ -8,19 +8,16 @@ import java.util.List;
  *
  * @param message names the view and the repair
  * @param isTemporary whether the switch of a pending replacement ends it
- * @param dimensionIndexes for a DROPPED_COLUMN, the only dimensions that must not be read; for a
- *     LOST_ISOLATION, those by which a token's filter no longer keeps the sellers apart
- * @param isReported false if the grant is not meant for the tokens that it refuses
+ * @param dimensionIndexes for a DROPPED_COLUMN, the only dimensions that must not be read
  */
 public record ViewDefect(
     int viewId,
     Kind kind,
     String message,
     boolean isTemporary,
-    List<Integer> dimensionIndexes,
-    boolean isReported) {
+    List<Integer> dimensionIndexes) {
   ViewDefect(int viewId, Kind kind, String message, boolean isTemporary) {
-    this(viewId, kind, message, isTemporary, List.of(), true);
+    this(viewId, kind, message, isTemporary, List.of());
   }
 
   /** What is wrong with the view. */
@@ -31,10 +28,7 @@ public record ViewDefect(
     OBSOLETE_PARENT,
     /** It has a table's current rows with a column that is dropped, and NULL in later events. */
     DROPPED_COLUMN,
-    /**
-     * It no longer keeps the sellers apart. Only reads of a seller's own rows, by one of its
-     * dimensions, are refused.
-     */
+    /** Its grant refuses the tokens that it is meant for. Other callers may read it. */
     LOST_ISOLATION
   }
 }

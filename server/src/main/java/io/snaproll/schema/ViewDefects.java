@@ -77,8 +77,7 @@ final class ViewDefects {
                     ? "read a snapshot at which their replacement is ready"
                     : "apply REFRESH MATERIALIZED VIEW " + view),
         isTemporary,
-        droppedIndexes.stream().map(columnIndexes::indexOf).toList(),
-        true);
+        droppedIndexes.stream().map(columnIndexes::indexOf).toList());
   }
 
   private ViewDefect describeObsoleteAncestor(DeclaredView view, DeclaredView ancestor) {

@@ -23,7 +23,7 @@ record ViewSet(
     List<DeclaredView> views,
     Set<Integer> replacementIds,
     List<DeclaredView> retiredViews,
-    Map<Integer, GrantCompiler.ViewGrant> grantsById,
+    Map<Integer, ViewGrant> grantsById,
     List<GrantCompiler.GrantLimit> grantLimits,
     Map<Integer, Integer> firstRowViewIdsByTableId,
     Set<Integer> suspectPlanIds,
@@ -47,7 +47,7 @@ record ViewSet(
     return rows != null && view.id() < firstRowViewIdsByTableId.getOrDefault(rows.table().id(), 0);
   }
 
-  ViewSet withGrants(Map<Integer, GrantCompiler.ViewGrant> grants) {
+  ViewSet withGrants(Map<Integer, ViewGrant> grants) {
     return new ViewSet(
         views,
         replacementIds,
@@ -85,8 +85,7 @@ record ViewSet(
         .toList();
   }
 
-  Grant getGrant(int viewId) {
-    GrantCompiler.ViewGrant grant = grantsById.get(viewId);
-    return grant == null ? Grant.NONE : grant.grant();
+  ViewGrant getGrant(int viewId) {
+    return grantsById.getOrDefault(viewId, ViewGrant.NONE);
   }
 }

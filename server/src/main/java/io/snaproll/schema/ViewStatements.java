@@ -89,7 +89,7 @@ final class ViewStatements {
             views,
             this::getViews,
             firstViewId,
-            script.isNew());
+            script);
   }
 
   /** Returns the named views and the replacements. */
@@ -138,6 +138,7 @@ final class ViewStatements {
         removeView(view);
       } else if (change.droppedIds().contains(view.id())) {
         removeView(view);
+        findViews(view.lineageId()).forEach(grants::applyFallback);
       }
     }
   }
@@ -146,8 +147,8 @@ final class ViewStatements {
     return tables.stream().anyMatch(table -> table.hasViewCheck(view.id()));
   }
 
-  /** Completes the script: it replaces the remaining dependants, and finishes the plans. */
-  ViewSet finishScript() {
+  /** Completes the statements of a script: it replaces the remaining dependants. */
+  void finishStatements() {
     if (!redefinedLineageIds.isEmpty()) {
       List.copyOf(views).forEach(view -> updateDependant(view.lineageId()));
     }
@@ -160,10 +161,14 @@ final class ViewStatements {
           .forEach(this::requireStableParent);
       new ViewLineages(views, replacementIds).validateChange(firstViewId);
       requireConfirmedJoins();
-      if (!tables.equals(baseTables)) {
-        grants.validateTableChanges(baseTables);
-      }
     }
+    if (!tables.equals(baseTables)) {
+      grants.closeExposedDimensions();
+    }
+  }
+
+  /** Completes a script or a switch: it finishes the plans. */
+  ViewSet finishScript() {
     completePlans();
     // No statement has checked that a retired view can read a changed table.
     boolean keepsRetiredViews =

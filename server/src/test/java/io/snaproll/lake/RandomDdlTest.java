@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -173,7 +174,7 @@ class RandomDdlTest {
   }
 
   /** No token reads a view whose products have its dimension, or the key of a table that has it. */
-  private static void checkIsolation(Schema schema, View view) {
+  private void checkIsolation(Schema schema, View view) {
     assertThat(view.isIsolatedBy("seller_id") || view.isIsolatedBy("region"))
         .as("isolation of %s", view)
         .isTrue();
@@ -186,16 +187,18 @@ class RandomDdlTest {
     Map.of("seller_id", List.of("seller_id", "listing_id"), "region", List.of("region"))
         .forEach(
             (dimension, columns) -> {
-              boolean isExposed =
-                  readsProducts
-                      && columns.stream().anyMatch(name -> products.findColumnIndex(name) >= 0);
-              boolean isRefused =
-                  defect != null
-                      && defect.dimensionIndexes().contains(view.findDimensionIndex(dimension));
-              if (view.isIsolatedBy(dimension)) {
-                assertThat(isRefused)
-                    .as("refusal of %s by %s", view, dimension)
-                    .isEqualTo(isExposed);
+              Predicate<Schema> hasTie =
+                  version ->
+                      columns.stream().anyMatch(name -> version.tables().get(1).findColumnIndex(name) >= 0);
+              boolean isExposed = readsProducts && hasTie.test(schema);
+              // A former tie, or one through offers, closes a dimension until the next GRANT.
+              boolean mayBeClosed =
+                  log.catalog.getVersions().schemas().stream()
+                          .anyMatch(hasTie.or(version -> version.tables().size() > 4));
+              if (view.isIsolatedBy(dimension) && (isExposed || !mayBeClosed)) {
+                assertThat(schema.permitsSellerRead(view, dimension))
+                    .as("a read of %s by %s", view, dimension)
+                    .isEqualTo(!isExposed);
               }
             });
   }

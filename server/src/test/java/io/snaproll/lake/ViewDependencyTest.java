@@ -33,7 +33,7 @@ class ViewDependencyTest {
       """
       CREATE VIEW costs AS SELECT seller_id, SUM(cost) AS cost, SUM(refunded) AS refunded
         FROM orders JOIN products USING (sku) JOIN refunds USING (order_id) GROUP BY 1;
-      GRANT SELECT ON costs TO seller;
+      GRANT SELECT ON costs TO seller SHARING products;
       """;
   private static final String OFFERS =
       "CREATE TABLE offers (sku INT PRIMARY KEY, v INT NOT NULL, seller_id INT)"
@@ -196,7 +196,7 @@ class ViewDependencyTest {
                 + """
                 CREATE VIEW costs AS SELECT fee, %s, SUM(cost) AS cost
                   FROM orders JOIN products USING (sku) GROUP BY 1, 2;
-                GRANT SELECT ON costs TO seller %s;
+                GRANT SELECT ON costs TO seller %s SHARING products;
                 """
                     .formatted(column, option));
 
@@ -214,13 +214,16 @@ class ViewDependencyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, true", "4, false", "5, true", "5, false"})
-  void aGrantBesideAParentsReplacementOpensOnlyTheNewQuery(int featureLevel, boolean isGrantFirst) {
-    log = new SchemaLog(SCHEMA + TOTAL, featureLevel);
-    long taggedId = log.getSnapshotId();
+  @ValueSource(booleans = {true, false})
+  void aGrantBesideAParentsReplacementOpensOnlyTheNewQuery(boolean isGrantFirst) {
     String grant = "GRANT SELECT ON total TO seller WITH ALL ROWS;";
+    String ddl = isGrantFirst ? grant + NEW_REVENUE : NEW_REVENUE + grant;
+    log = new SchemaLog(SCHEMA + TOTAL, 4);
+    assertRefused(ddl, "run snaproll upgrade");
+    log = new SchemaLog(SCHEMA + TOTAL, 5);
+    long taggedId = log.getSnapshotId();
 
-    log.changeSchema(isGrantFirst ? grant + NEW_REVENUE : NEW_REVENUE + grant);
+    log.changeSchema(ddl);
 
     assertThat(log.getSchema().sellerViews()).isEmpty();
     log.finishBackfills();
@@ -240,7 +243,7 @@ class ViewDependencyTest {
     String pairs =
         "CREATE VIEW pairs AS SELECT MAX(refunded + cents) AS most FROM orders JOIN refunds USING"
             + " (v)";
-    log = new SchemaLog(SCHEMA + COSTS, 4);
+    log = new SchemaLog(SCHEMA + COSTS.substring(0, COSTS.indexOf("GRANT")), 4);
     applyChange(pairs);
     applyChange("REFRESH MATERIALIZED VIEW costs");
 

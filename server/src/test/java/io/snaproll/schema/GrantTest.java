@@ -163,7 +163,7 @@ class GrantTest {
             CREATE VIEW costs AS SELECT SUM(cost) AS cost, seller_id
               FROM sales JOIN products USING (sku) GROUP BY seller_id;
             """);
-    String grant = "GRANT SELECT ON costs TO seller";
+    String grant = "GRANT SELECT ON costs TO seller SHARING products";
 
     assertThat(applyChange(base, grant).sellerViews()).hasToString("[costs]");
     Schema changed = applyChange(base, "ALTER TABLE products " + action);

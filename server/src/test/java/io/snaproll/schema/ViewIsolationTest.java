@@ -65,7 +65,7 @@ class ViewIsolationTest {
           """)
   void provesThatASellersGroupsHaveOnlyItsRows(boolean isIsolated, String from) {
     String query = "SELECT o.seller_id, COUNT(*) AS n FROM %s GROUP BY 1".formatted(from);
-    String grant = ShopSchema.declareView(query) + "GRANT SELECT ON v TO seller";
+    String grant = ShopSchema.declareView(query) + "GRANT SELECT ON v TO seller SHARING products";
 
     assertThat(ShopSchema.compileView(query).isIsolatedBy("seller_id")).isEqualTo(isIsolated);
     if (isIsolated) {

@@ -38,7 +38,7 @@ class RestatementBudgetTest {
         FROM sales JOIN prices USING (product_id) GROUP BY 1;
       CREATE MATERIALIZED VIEW best_revenue WITH (restatement_budget = '2000') AS
         SELECT MAX(cents) AS cents FROM revenue;
-      GRANT SELECT ON revenue TO seller;
+      GRANT SELECT ON revenue TO seller SHARING prices;
       """;
 
   private static Path secretFile;

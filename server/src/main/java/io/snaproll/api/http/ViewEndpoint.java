@@ -11,7 +11,6 @@ import io.snaproll.common.RequestException;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.runtime.WorkLimits;
-import io.snaproll.schema.Grant;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import java.util.List;
@@ -71,12 +70,7 @@ final class ViewEndpoint {
   }
 
   private static boolean canRead(Schema schema, View view, @Nullable RowFilter filter) {
-    Grant grant = filter == null ? Grant.ALL_ROWS : schema.getGrant(view);
-    return grant == Grant.ALL_ROWS
-        || (grant != Grant.NONE
-            && filter != null
-            && view.findDimensionIndex(filter.column()) >= 0
-            && view.isIsolatedBy(filter.column()));
+    return filter == null || schema.permitsSellerRead(view, filter.column());
   }
 
   private static ViewBody describeView(View view, Map<Integer, View> rowViewsByTableId) {

@@ -200,7 +200,7 @@ final class ReadableViews {
       case FOREIGN_PLAN, OBSOLETE_PARENT -> true;
       case DROPPED_COLUMN ->
           !Collections.disjoint(defect.dimensionIndexes(), access.usedDimensionIndexes());
-      case LOST_ISOLATION -> defect.dimensionIndexes().contains(access.sellerDimensionIndex());
+      case LOST_ISOLATION -> false;
     };
   }
 
@@ -212,9 +212,6 @@ final class ReadableViews {
             ? defect.message()
             : "view=%s cannot be read at this snapshot; verify reports the cause to an admin"
                 .formatted(query.view());
-    if (defect.kind() == ViewDefect.Kind.LOST_ISOLATION) {
-      return RequestException.forbidden(detail);
-    }
     // A retry reads a later snapshot, unless a pin or a tag fixes this one.
     boolean isHeld = log.getState().isHeld(snapshotId);
     return defect.isTemporary() && !isHeld
@@ -232,11 +229,15 @@ final class ReadableViews {
             : log.getState().findReadSchema(snapshotId);
     // A query that was parsed before a REVOKE may have waited for a snapshot after it.
     // The name of a replaced view has the grant of its replacement.
-    if (query.requiredGrant() != Grant.NONE
-        && !schema
-            .getGrant(schema.findView(view.name()).orElse(view))
-            .includes(query.requiredGrant())) {
-      return QueryParser.createMissingGrantError(view.name(), schema);
+    if (query.requiredGrant() != Grant.NONE) {
+      View named = schema.findView(view.name()).orElse(view);
+      String dimensionName = query.access().sellerDimension();
+      if (!schema.permitsSellerRead(named, dimensionName)) {
+        return schema.getGrant(named).includes(query.requiredGrant())
+            ? RequestException.forbidden(
+                "view=%s is not granted by the dimension %s".formatted(view, dimensionName))
+            : QueryParser.createMissingGrantError(view.name(), schema);
+      }
     }
     if (!schema.hasNamedView(view)) {
       return new RequestException(

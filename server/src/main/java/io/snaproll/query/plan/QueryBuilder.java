@@ -103,16 +103,16 @@ public final class QueryBuilder {
 
   /**
    * Limits the query to the groups that {@code filter} admits, after all its conditions were added.
-   * Returns the index of its dimension.
+   * Returns the name of its dimension.
    */
-  private int restrict(RowFilter filter) {
+  private String restrict(RowFilter filter) {
     ResultColumn dimension = columns.findDimension(filter.column());
     if (dimension == null) {
       throw RequestException.forbidden(
           "view=%s has no dimension for the token's filter %s"
               .formatted(columns.view().name(), filter));
     }
-    if (!view().isIsolatedBy(dimension.name())) {
+    if (!columns.sellerDimensions().contains(dimension.name())) {
       throw RequestException.forbidden(
           "view=%s joins rows of several values of the token's filter %s"
               .formatted(view().name(), filter));
@@ -130,7 +130,7 @@ public final class QueryBuilder {
           "the query names a value of %s outside the token's filter %s"
               .formatted(filter.column(), filter));
     }
-    return dimension.index();
+    return dimension.name();
   }
 
   /** Builds the query of the added parameters. */
@@ -151,7 +151,7 @@ public final class QueryBuilder {
    * @throws RequestException if the query is invalid, or names rows outside the caller's filter
    */
   public Query build(ShapeSpec shapeSpec, long rowLimit) {
-    int sellerDimensionIndex = rowFilter == null ? -1 : restrict(rowFilter);
+    String sellerDimension = rowFilter == null ? null : restrict(rowFilter);
     if (snapshot.isPresent() && tag.isPresent()) {
       throw createError(
           "tag", tag.get(), "it cannot be combined with snapshot=" + snapshot.getAsLong());
@@ -169,7 +169,7 @@ public final class QueryBuilder {
     rules.checkMeasures();
     rules.addHiddenFilter();
     var access =
-        new ViewAccess(view().id(), requiredGrant, sellerDimensionIndex, listUsedDimensions(shape));
+        new ViewAccess(view().id(), requiredGrant, sellerDimension, listUsedDimensions(shape));
     return new Query(view(), filters, shape, rowLimit, options, access);
   }
 

@@ -1,5 +1,6 @@
 package io.snaproll.query.plan;
 
+import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import java.util.HashMap;
 import java.util.List;
@@ -13,13 +14,14 @@ record ViewColumns(
     View view,
     List<ResultColumn> dimensions,
     List<ResultColumn> measures,
+    List<String> sellerDimensions,
     Map<String, ResultColumn> columnsByName,
     Parameter[][] parametersByNameLength,
     Map<ShapeSpec, ResultShape> shapesBySpec,
     ShapeBudget shapeBudget) {
   private static final int MAX_CACHED_SHAPE_COUNT = 1_024;
 
-  static ViewColumns of(View view, ShapeBudget shapeBudget) {
+  static ViewColumns of(Schema schema, View view, ShapeBudget shapeBudget) {
     List<ResultColumn> dimensions =
         IntStream.range(0, view.dimensions().size())
             .mapToObj(i -> ResultColumn.ofDimension(view, i))
@@ -32,6 +34,7 @@ record ViewColumns(
         view,
         dimensions,
         measures,
+        dimensions.stream().map(ResultColumn::name).filter(name -> schema.permitsSellerRead(view, name)).toList(),
         columnsByName,
         Parameter.listByNameLength(view, dimensions),
         new ConcurrentHashMap<>(),

@@ -66,7 +66,7 @@ final class ViewSelection {
   }
 
   private void addView(Schema schema, View view) {
-    ViewDefect defect = schema.findDefect(view.id(), schema.getGrant(view));
+    ViewDefect defect = schema.findAnyDefect(view.id());
     // Current rows with a dropped column have no wrong value: only reads of that column are
     // refused.
     if (defect != null

@@ -60,7 +60,7 @@ class ViewDefectReadTest {
             WITH (version_column = 'version');
           CREATE VIEW costs AS
             SELECT seller_id, COUNT(cost) AS n FROM sales LEFT JOIN tags USING (label) GROUP BY 1;
-          GRANT SELECT ON costs TO seller;
+          GRANT SELECT ON costs TO seller SHARING tags;
           """);
       long earlierId = server.commitSale(1, 7, 100);
 
@@ -69,7 +69,7 @@ class ViewDefectReadTest {
       String query = "costs?min_snapshot=" + damagedId;
       assertRefused(server, SELLER, query, 403, "view=costs");
       assertThat(readRows(server, Caller.LOCAL, query)).isEqualTo("[[7,0]]");
-      assertThat(readRows(server, SELLER, "costs?snapshot=" + earlierId)).isEqualTo("[[7,0]]");
+      assertRefused(server, SELLER, "costs?snapshot=" + earlierId, 403, "view=costs");
       applyChange(server, "REFRESH MATERIALIZED VIEW costs");
       assertRefused(server, SELLER, "costs", 403, "view=costs");
     }
@@ -104,7 +104,7 @@ class ViewDefectReadTest {
             WITH (version_column = 'version');
           CREATE VIEW costs AS SELECT seller_id, cents, COUNT(cost) AS n
             FROM sales LEFT JOIN tags USING (label) GROUP BY 1, 2;
-          GRANT SELECT ON costs TO seller;
+          GRANT SELECT ON costs TO seller SHARING tags;
           """);
       var _ = server.commitSale(1, 7, 100);
       Caller other = new Caller(AccessRole.SELLER, "other", RowFilter.parse("cents=100"));

@@ -7,7 +7,6 @@ import io.snaproll.access.Secrets;
 import io.snaproll.access.TestCredentials;
 import io.snaproll.access.TokenAuthenticator;
 import io.snaproll.access.Tokens;
-import io.snaproll.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -19,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A grant by region does not open a view to seller_id tokens that the view does not isolate. */
 class GrantByRegionTest {
-  private static final String GRANT = "GRANT SELECT ON costs TO seller WITH ROWS BY region";
+  private static final String GRANT = "GRANT SELECT ON costs TO seller WITH ROWS BY region SHARING products";
 
   @TempDir private Path directory;
   @AutoClose private SqlNode node;
@@ -52,7 +51,6 @@ class GrantByRegionTest {
   }
 
   @Test
-  @ExpectedFailure("the response to seller 1.*777777")
   void hidesAProductWhoseListingHasGainedASeller() throws Exception {
     node.changeSchema("ALTER TABLE listings ADD seller_id INTEGER");
     node.commitEvents("listings", "{\"listing_id\":2,\"version\":1,\"seller_id\":2}");
@@ -64,7 +62,6 @@ class GrantByRegionTest {
   }
 
   @Test
-  @ExpectedFailure("the response after the rename.*777777")
   void hidesAProductWhoseSellerColumnIsRenamed() throws Exception {
     node.changeSchema("ALTER TABLE products ADD seller_id INTEGER");
     node.commitEvents("products", "{\"sku\":7,\"version\":1,\"seller_id\":2,\"cents\":777777}");

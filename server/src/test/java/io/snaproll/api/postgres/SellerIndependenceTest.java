@@ -53,7 +53,6 @@ class SellerIndependenceTest {
 
   /** Refusing the grant is right too. */
   @Test
-  @ExpectedFailure("the costs that seller 2 reads.*50000")
   void grantShowsNoValueOfARowThatNamesItsSellerInAnotherColumn() throws Exception {
     node.changeSchema(
         """
