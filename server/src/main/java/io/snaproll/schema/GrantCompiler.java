@@ -150,7 +150,11 @@ final class GrantCompiler {
                         : "lets a row of one of its tables reach the groups of several sellers"));
       }
       if (column != null) {
-        requireSharedTables(replacement, column, grant, "REVOKE the grant before the new definition, and after it apply");
+        requireSharedTables(
+            replacement,
+            column,
+            grant,
+            "REVOKE the grant before the new definition, and after it apply");
       }
     }
     ViewGrant inherited = grant.withFallback(null);
@@ -252,7 +256,9 @@ final class GrantCompiler {
             .formatted(
                 keyword,
                 Ascii.toUpperCase(preposition),
-                keyword.equals("GRANT") ? " [WITH ALL ROWS | [WITH ROWS BY dimension] [SHARING table, ...]]" : ""));
+                keyword.equals("GRANT")
+                    ? " [WITH ALL ROWS | [WITH ROWS BY dimension] [SHARING table, ...]]"
+                    : ""));
   }
 
   /** Refuses a grant under which no seller's read could succeed. */
@@ -303,7 +309,10 @@ final class GrantCompiler {
       return;
     }
     Stream<Table> shared =
-        grant.sharedTableIds().stream().sorted().map(tables::get).filter(table -> !table.isDropped());
+        grant.sharedTableIds().stream()
+            .sorted()
+            .map(tables::get)
+            .filter(table -> !table.isDropped());
     throw new SchemaException(
         "view %s cannot be granted to sellers, because one row of %s can reach several values of %s. If every seller may see what the view takes from any row of it, %s%s GRANT SELECT ON %1$s TO seller%s SHARING %s. Otherwise join it on the sellers' dimension too"
             .formatted(

@@ -135,7 +135,9 @@ final class GrantedIsolation {
   /** Returns the tables that {@code grant} must also share to open the dimension. */
   List<Table> listUnsharedTables(DeclaredView view, String dimensionName, ViewGrant grant) {
     Set<Integer> ids =
-        view.findPlan() == null ? null : findReferenceTableIds(view, dimensionName, List.of(), Set.of());
+        view.findPlan() == null
+            ? null
+            : findReferenceTableIds(view, dimensionName, List.of(), Set.of());
     return Objects.requireNonNullElse(ids, Set.<Integer>of()).stream()
         .filter(id -> !grant.sharedTableIds().contains(id))
         .sorted()

@@ -32,7 +32,8 @@ final class PastGrants {
                 limitsByLineageId.getOrDefault(view.lineageId(), Grant.ALL_ROWS),
                 limitsByName.getOrDefault(view.name(), Grant.ALL_ROWS));
         grantsByQueryId.put(
-            view.queryId(), grantsByQueryId.getOrDefault(view.queryId(), ViewGrant.NONE).limitTo(limit));
+            view.queryId(),
+            grantsByQueryId.getOrDefault(view.queryId(), ViewGrant.NONE).limitTo(limit));
       }
       // A named view has a lower id than its replacement, and decides.
       for (DeclaredView view : version.views().reversed()) {
@@ -53,7 +54,8 @@ final class PastGrants {
               view.lineageId(), successorsByName.getOrDefault(view.name(), ViewGrant.NONE));
       ViewGrant grant = grantsByQueryId.getOrDefault(view.queryId(), ViewGrant.NONE);
       grantsById.put(
-          view.id(), grant.limitTo(successor.grant()).closeDimensions(successor.closedDimensions()));
+          view.id(),
+          grant.limitTo(successor.grant()).closeDimensions(successor.closedDimensions()));
     }
     return grantsById;
   }

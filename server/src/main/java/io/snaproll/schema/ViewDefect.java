@@ -11,11 +11,7 @@ import java.util.List;
  * @param dimensionIndexes for a DROPPED_COLUMN, the only dimensions that must not be read
  */
 public record ViewDefect(
-    int viewId,
-    Kind kind,
-    String message,
-    boolean isTemporary,
-    List<Integer> dimensionIndexes) {
+    int viewId, Kind kind, String message, boolean isTemporary, List<Integer> dimensionIndexes) {
   ViewDefect(int viewId, Kind kind, String message, boolean isTemporary) {
     this(viewId, kind, message, isTemporary, List.of());
   }

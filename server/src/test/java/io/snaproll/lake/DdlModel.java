@@ -111,7 +111,13 @@ final class DdlModel {
     } else if (choice < 69) {
       Grant grant = random.nextBoolean() ? Grant.ALL_ROWS : Grant.OWN_ROWS;
       setGrant(name, grant);
-      String option = drawElement(List.of("", " SHARING products", " WITH ROWS BY region", " WITH ROWS BY region SHARING products"));
+      String option =
+          drawElement(
+              List.of(
+                  "",
+                  " SHARING products",
+                  " WITH ROWS BY region",
+                  " WITH ROWS BY region SHARING products"));
       return "GRANT SELECT ON %s TO seller%s"
           .formatted(name, grant == Grant.ALL_ROWS ? " WITH ALL ROWS" : option);
     } else if (choice < 77) {

@@ -189,12 +189,13 @@ class RandomDdlTest {
             (dimension, columns) -> {
               Predicate<Schema> hasTie =
                   version ->
-                      columns.stream().anyMatch(name -> version.tables().get(1).findColumnIndex(name) >= 0);
+                      columns.stream()
+                          .anyMatch(name -> version.tables().get(1).findColumnIndex(name) >= 0);
               boolean isExposed = readsProducts && hasTie.test(schema);
               // A former tie, or one through offers, closes a dimension until the next GRANT.
               boolean mayBeClosed =
                   log.catalog.getVersions().schemas().stream()
-                          .anyMatch(hasTie.or(version -> version.tables().size() > 4));
+                      .anyMatch(hasTie.or(version -> version.tables().size() > 4));
               if (view.isIsolatedBy(dimension) && (isExposed || !mayBeClosed)) {
                 assertThat(schema.permitsSellerRead(view, dimension))
                     .as("a read of %s by %s", view, dimension)

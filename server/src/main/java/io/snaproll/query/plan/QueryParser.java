@@ -19,7 +19,9 @@ public final class QueryParser {
   public QueryParser(Schema schema) {
     this.schema = schema;
     ShapeBudget shapeBudget = new ShapeBudget();
-    schema.views().forEach(view -> viewsById.put(view.id(), ViewColumns.of(schema, view, shapeBudget)));
+    schema
+        .views()
+        .forEach(view -> viewsById.put(view.id(), ViewColumns.of(schema, view, shapeBudget)));
     schema.queryableViews().forEach(view -> viewsByName.put(view.name(), viewsById.get(view.id())));
   }
 

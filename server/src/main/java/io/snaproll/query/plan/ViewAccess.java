@@ -13,4 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     empty
  */
 public record ViewAccess(
-    int viewId, Grant requiredGrant, @Nullable String sellerDimension, Set<Integer> usedDimensionIndexes) {}
+    int viewId,
+    Grant requiredGrant,
+    @Nullable String sellerDimension,
+    Set<Integer> usedDimensionIndexes) {}

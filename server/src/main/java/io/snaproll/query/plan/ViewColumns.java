@@ -34,7 +34,10 @@ record ViewColumns(
         view,
         dimensions,
         measures,
-        dimensions.stream().map(ResultColumn::name).filter(name -> schema.permitsSellerRead(view, name)).toList(),
+        dimensions.stream()
+            .map(ResultColumn::name)
+            .filter(name -> schema.permitsSellerRead(view, name))
+            .toList(),
         columnsByName,
         Parameter.listByNameLength(view, dimensions),
         new ConcurrentHashMap<>(),

@@ -18,7 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A grant by region does not open a view to seller_id tokens that the view does not isolate. */
 class GrantByRegionTest {
-  private static final String GRANT = "GRANT SELECT ON costs TO seller WITH ROWS BY region SHARING products";
+  private static final String GRANT =
+      "GRANT SELECT ON costs TO seller WITH ROWS BY region SHARING products";
 
   @TempDir private Path directory;
   @AutoClose private SqlNode node;
