@@ -49,7 +49,9 @@ public final class Cluster {
       Duration grantLeaseDuration)
       throws IOException {
     this.environment = environment;
-    LakeWriteMonitor writeMonitor = new LakeWriteMonitor(environment, openedLake.store(), self);
+    ObservedDelays delays = new ObservedDelays(environment::monotonicMillis);
+    LakeWriteMonitor writeMonitor =
+        new LakeWriteMonitor(environment, openedLake.store(), delays, self);
     lake =
         new Lake(
             writeMonitor.createMonitoredStore(),
@@ -70,10 +72,11 @@ public final class Cluster {
             commitLog.loadLatestState(),
             self,
             relayLinks,
+            delays,
             logExecutor);
     grantLease = new GrantLease(follower, grantLeaseDuration);
     lake.catalog().startEagerCompilation();
-    peers = new Peers(environment, transport, follower, relayLinks, writeMonitor, self);
+    peers = new Peers(environment, transport, follower, relayLinks, writeMonitor, delays, self);
     stableSnapshots =
         new StableSnapshots(environment::monotonicMillis, () -> state().getMembership());
     health =
@@ -98,7 +101,9 @@ public final class Cluster {
             self,
             lake,
             logExecutor);
-    failoverMonitor = new FailoverMonitor(self, follower, sequencer, proposer, peers, transport);
+    failoverMonitor =
+        new FailoverMonitor(
+            environment, self, follower, sequencer, proposer, peers, transport, delays);
     ownMembership = new OwnMembership(environment, self, follower);
     bucketOwners = new BucketOwners(lake, follower, peers);
   }
@@ -109,7 +114,7 @@ public final class Cluster {
     sequencer.start();
     follower.start();
     peers.start(health::assessFeedState);
-    failoverMonitor.start(environment, logExecutor);
+    failoverMonitor.start(logExecutor);
   }
 
   /** {@code store} underlies the store of this node's lake. */

@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
  * member is removed only if no live member reaches it. Durations are counted in ticks, so that this
  * node's own pause does not look like a peer's failure. Runs on the log executor.
  *
+ * <p>A leader that is slow, or finds the lake slow, does not step down, because only another node
+ * can tell whether it would do better. That node waits longer by its own {@link ObservedDelays}.
+ *
  * <p>A leader that shuts down or is drained names its successor. So does one that only serves,
  * because the leader's work would make it the slowest serving node, and one that reaches fewer
  * members than another node does.
@@ -52,6 +55,7 @@ final class FailoverMonitor {
 
   private static final long MINORITY_CLAIM_IDLE_MILLIS = 2_000;
 
+  private final Environment environment;
   private final Member self;
   private final LogFollower follower;
   private final Sequencer sequencer;
@@ -59,6 +63,7 @@ final class FailoverMonitor {
   private final Peers peers;
   private final SameStoreTransport transport;
   private final Reachability reachability;
+  private final ObservedDelays delays;
 
   /** Kept across terms, or a leadership that keeps moving would never remove a failed member. */
   private final Map<Member, Integer> unreachableTickCounts = new HashMap<>();
@@ -68,18 +73,25 @@ final class FailoverMonitor {
   private @Nullable Member knownLeader;
   private int bridgeTickCount;
   private int leaderFailureTickCount;
+  private int leaderSilenceTickCount;
   private long tickCount;
+  private long lastTickMillis;
   private long termStartTickCount;
+  private long lastClaimTickCount;
   private boolean joining;
   private boolean isRequestingLeadership;
 
   FailoverMonitor(
+      Environment environment,
       Member self,
       LogFollower follower,
       Sequencer sequencer,
       Proposer proposer,
       Peers peers,
-      SameStoreTransport transport) {
+      SameStoreTransport transport,
+      ObservedDelays delays) {
+    this.environment = environment;
+    this.delays = delays;
     this.self = self;
     this.follower = follower;
     this.sequencer = sequencer;
@@ -89,12 +101,12 @@ final class FailoverMonitor {
     reachability = peers.getReachability();
   }
 
-  void start(Environment environment, Executor logExecutor) {
+  void start(Executor logExecutor) {
     environment.repeat(TICK_MILLIS, logExecutor, this::tick);
   }
 
   void transferLeadershipIfDue() {
-    boolean mustTransfer = !peers.canLead(self);
+    boolean mustTransfer = peers.isStopping();
     if (sequencer.isLeader()
         && (mustTransfer || isDrained(self) || tickCount - termStartTickCount >= MIN_TERM_TICKS)) {
       listCandidates().stream()
@@ -106,27 +118,36 @@ final class FailoverMonitor {
 
   private boolean isBetterLeader(Member candidate) {
     return getPenalty(candidate) == getPenalty(self)
-        ? bridgeTickCount >= BRIDGE_TICKS && reachability.isBetterConnected(candidate)
+        ? bridgeTickCount >= BRIDGE_TICKS + delays.getExtensionMillis() / TICK_MILLIS
+            && reachability.isBetterConnected(candidate)
         : getPenalty(candidate) < getPenalty(self)
             && (reachability.isAsWellConnected(candidate) || isDrained(self));
   }
 
   private void tick() {
-    tickCount++;
+    long nowMillis = environment.monotonicMillis();
+    if (tickCount++ > 0) {
+      delays.recordStall(nowMillis - lastTickMillis - TICK_MILLIS);
+    }
+    lastTickMillis = nowMillis;
     Member leader = follower.getState().getLeader();
     if (!Objects.equals(leader, knownLeader)) {
       LOG.atInfo()
           .addKeyValue("leader_id", leader == null ? null : leader.nodeId())
           .log("The leader changed");
       knownLeader = leader;
-      leaderFailureTickCount = 0;
       termStartTickCount = tickCount;
+    }
+    if (leader != null && (termStartTickCount == tickCount || peers.canLead(leader))) {
+      leaderFailureTickCount = 0;
+      leaderSilenceTickCount = 0;
     }
     Membership membership = follower.getState().getMembership();
     trackMembers(membership.members());
     if (sequencer.isLeader()) {
       lead(membership);
     } else if (peers.canLead(self) && shouldClaimLeadership(leader)) {
+      logClaim(leader);
       sequencer.claimLeadership();
     } else if (peers.canLead(self) && proposer.needsLaterLeader() && !isDrained(self)) {
       requestLeadership();
@@ -178,15 +199,21 @@ final class FailoverMonitor {
     if (leader == null || hasOwnAddress(leader)) {
       return true;
     }
-    leaderFailureTickCount = peers.canLead(leader) ? 0 : leaderFailureTickCount + 1;
-    if (leaderFailureTickCount == 0) {
+    if (peers.canLead(leader)) {
       return false;
     }
+    long extensionMillis = delays.getExtensionMillis();
+    leaderFailureTickCount =
+        peers.canLeadWithDelay(leader, extensionMillis) ? 0 : leaderFailureTickCount + 1;
+    leaderSilenceTickCount = peers.isEchoing(leader) ? 0 : leaderSilenceTickCount + 1;
     List<Member> candidates = listCandidates();
     int rank = candidates.contains(self) ? candidates.indexOf(self) : candidates.size();
     int claimTicks = self.isReader() ? READER_CLAIM_TICKS : CLAIM_TICKS;
-    if (tickCount < STARTUP_TICKS
-        || leaderFailureTickCount < claimTicks + rank * CLAIM_TICKS_PER_RANK) {
+    long overdueTickCount =
+        Math.max(
+            leaderFailureTickCount - extensionMillis / TICK_MILLIS,
+            leaderSilenceTickCount - delays.getStallExtensionMillis() / TICK_MILLIS);
+    if (tickCount < STARTUP_TICKS || overdueTickCount < claimTicks + rank * CLAIM_TICKS_PER_RANK) {
       return false;
     }
     List<Member> voters = peers.listCoreMembers();
@@ -197,6 +224,19 @@ final class FailoverMonitor {
             .count();
     return (voters.contains(self) && 2 * voteCount > voters.size())
         || follower.getLogIdleMillis() >= MINORITY_CLAIM_IDLE_MILLIS;
+  }
+
+  /** Logs once in a term why this node claims the leadership. */
+  private void logClaim(@Nullable Member leader) {
+    if (leader != null && lastClaimTickCount <= termStartTickCount) {
+      LOG.atInfo()
+          .addKeyValue("leader_id", leader.nodeId())
+          .addKeyValue("has_contact", peers.hasContact(leader))
+          .addKeyValue("is_echoing", peers.isEchoing(leader))
+          .addKeyValue("extension_ms", delays.getExtensionMillis())
+          .log("Claiming the leadership");
+    }
+    lastClaimTickCount = tickCount;
   }
 
   /** Returns the members that can lead, the preferred one first. */

@@ -4,9 +4,11 @@ import com.google.common.reflect.Reflection;
 import io.snaproll.lake.Member;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.FailureLog;
+import io.snaproll.runtime.ThreadPriority;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 
@@ -27,10 +29,12 @@ final class LakeWriteMonitor {
   private static final long APPEND_RETRY_WINDOW_MILLIS = 2_000;
 
   private static final long APPEND_TIMEOUT_MILLIS = 5_000;
+  private static final int MAX_TIMED_WRITE_BYTES = 128 << 10;
   private static final long NONE = Long.MAX_VALUE;
 
   private final Environment environment;
   private final ObjectStore store;
+  private final ObservedDelays delays;
   private final String probeKey;
   private final Executor probeExecutor;
   private final FailureLog failureLog;
@@ -40,21 +44,30 @@ final class LakeWriteMonitor {
   private volatile long appendDeadlineMillis = NONE;
   private volatile boolean isFailing;
 
-  LakeWriteMonitor(Environment environment, ObjectStore store, Member self) {
+  LakeWriteMonitor(Environment environment, ObjectStore store, ObservedDelays delays, Member self) {
     this.environment = environment;
     this.store = store;
+    this.delays = delays;
     probeKey = "tmp/probe-" + new UUID(self.incarnation(), 0);
     probeExecutor = environment.createExecutor("write-probe", 1);
     failureLog = new FailureLog(environment);
   }
 
-  /** Returns the store, wrapped so that each failed write is recorded. */
+  /**
+   * Returns the store, wrapped so that failed writes and the durations of small ones are recorded.
+   */
   ObjectStore createMonitoredStore() {
     return Reflection.newProxy(
         ObjectStore.class,
         (_, method, arguments) -> {
           try {
-            return method.invoke(store, arguments);
+            if (!isTimedWrite(method, arguments)) {
+              return method.invoke(store, arguments);
+            }
+            long startMillis = environment.monotonicMillis();
+            Object result = method.invoke(store, arguments);
+            delays.recordRoundTrip(environment.monotonicMillis() - startMillis);
+            return result;
           } catch (InvocationTargetException e) {
             if (e.getCause() instanceof IOException && method.getName().startsWith("put")) {
               recordFailure();
@@ -83,6 +96,15 @@ final class LakeWriteMonitor {
       updateOutage(hasFailed, nowMillis);
     }
     appendDeadlineMillis = NONE;
+  }
+
+  /** Returns whether the write takes as long as an append of a log entry would. */
+  private static boolean isTimedWrite(Method method, Object[] arguments) {
+    return method.getName().startsWith("put")
+        && arguments.length > 1
+        && arguments[1] instanceof byte[] content
+        && content.length <= MAX_TIMED_WRITE_BYTES
+        && !ThreadPriority.isBackgroundThread();
   }
 
   private void recordFailure() {

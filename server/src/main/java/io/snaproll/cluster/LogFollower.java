@@ -79,6 +79,7 @@ public final class LogFollower {
   private final Executor pollExecutor;
   private final LogEndRelay relay;
   private final RelayLinks links;
+  private final ObservedDelays delays;
   private final Freshness freshness = new Freshness();
   private final NavigableMap<Long, LogEntry> bufferedEntries = new TreeMap<>();
   private final Queue<LogEntry> recentEntries = EvictingQueue.create(RECENT_ENTRY_COUNT);
@@ -96,6 +97,10 @@ public final class LogFollower {
   private volatile long logClockOffsetMillis;
   private long lastEntryMillis;
   private volatile long pollStartMillis;
+
+  /** The start of the first poll since the last one that succeeded. */
+  private long firstAttemptMillis;
+
   private volatile boolean polling;
   private boolean pollRequested;
   private volatile boolean lastPollFailed;
@@ -107,11 +112,13 @@ public final class LogFollower {
       LakeState state,
       Member self,
       RelayLinks links,
+      ObservedDelays delays,
       Executor logExecutor) {
     this.environment = environment;
     this.transport = transport;
     this.self = self;
     this.links = links;
+    this.delays = delays;
     lastPusher = self;
     lastPushedSnapshotId = state.getLatest().id();
     this.commitLog = commitLog;
@@ -287,6 +294,9 @@ public final class LogFollower {
     int maxCount = (int) Math.min(gapSize, MAX_POLL_ENTRY_COUNT);
     long startMillis = environment.monotonicMillis();
     pollStartMillis = startMillis;
+    if (!lastPollFailed) {
+      firstAttemptMillis = startMillis;
+    }
     pollExecutor.execute(
         () -> {
           Runnable completion = readStore(nextId, maxCount, startMillis);
@@ -389,6 +399,7 @@ public final class LogFollower {
       }
       return () -> {
         lastPollFailed = false;
+        delays.recordRoundTrip(environment.monotonicMillis() - firstAttemptMillis);
         batch.entries().forEach(this::accept);
         if (batch.reachedEnd()) {
           recordLogEnd(nextId - 1 + batch.entries().size(), startMillis);

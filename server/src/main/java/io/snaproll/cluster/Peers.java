@@ -148,12 +148,19 @@ public final class Peers {
       List<Report> forwardedReports)
       implements Message {}
 
-  private record Peer(Member member, Heartbeat heartbeat, long receiveMillis, long extraMillis) {}
+  /** {@code echoReceiveMillis} is the arrival of the first heartbeat that had the newest echo. */
+  private record Peer(
+      Member member,
+      Heartbeat heartbeat,
+      long receiveMillis,
+      long echoReceiveMillis,
+      long extraMillis) {}
 
   private final Environment environment;
   private final Transport transport;
   private final LogFollower follower;
   private final LakeWriteMonitor writeMonitor;
+  private final ObservedDelays delays;
   private final Member self;
   private final Executor executor;
   private final Trigger broadcastTrigger;
@@ -180,8 +187,10 @@ public final class Peers {
       LogFollower follower,
       RelayLinks relayLinks,
       LakeWriteMonitor writeMonitor,
+      ObservedDelays delays,
       Member self) {
     this.writeMonitor = writeMonitor;
+    this.delays = delays;
     this.environment = environment;
     this.transport = transport;
     this.follower = follower;
@@ -287,6 +296,16 @@ public final class Peers {
     return isSelf(member) || findConnectivity(member.incarnation()) != null;
   }
 
+  /** Returns whether round trips to {@code member} keep ending, however long each one takes. */
+  boolean isEchoing(Member member) {
+    Peer peer = peersByIncarnation.get(member.incarnation());
+    return peer != null && isEchoing(peer, environment.monotonicMillis());
+  }
+
+  private static boolean isEchoing(Peer peer, long nowMillis) {
+    return nowMillis - peer.echoReceiveMillis() < LIVENESS_TIMEOUT_MILLIS + peer.extraMillis();
+  }
+
   /** Like {@link #hasContact}, with a shorter timeout, for decisions that are cheap to reverse. */
   boolean isResponsive(Member member) {
     return isSelf(member) || findHeartbeat(member.incarnation(), RESPONSE_TIMEOUT_MILLIS) != null;
@@ -326,6 +345,13 @@ public final class Peers {
     }
     Report report = reports.findReport(member.incarnation());
     return report != null && report.canLead() && isLive(member);
+  }
+
+  /** Like {@link #canLead} for a peer whose round trip may take {@code delayMillis} longer. */
+  boolean canLeadWithDelay(Member member, long delayMillis) {
+    Heartbeat heartbeat =
+        findHeartbeat(member.incarnation(), LIVENESS_TIMEOUT_MILLIS + delayMillis);
+    return heartbeat != null && heartbeat.report().canLead();
   }
 
   public boolean isRelay(Member member) {
@@ -424,10 +450,21 @@ public final class Peers {
     long extraMillis =
         2 * HEARTBEAT_INTERVAL_MILLIS * (getTicksPerHeartbeat(sender) - 1)
             + (sender.region().equals(self.region()) ? 0 : MAX_REGION_DELAY_MILLIS);
+    Peer known = peersByIncarnation.get(sender.incarnation());
+    long echoReceiveMillis = known == null ? Freshness.NEVER : known.echoReceiveMillis();
+    if (known != null
+        && heartbeat.echoedIncarnation() == self.incarnation()
+        && heartbeat.echoedMillis() > known.heartbeat().echoedMillis()) {
+      echoReceiveMillis = nowMillis;
+      // The first echo after a pause or a partition measures that fault.
+      if (isEchoing(known, nowMillis) && !sender.equals(follower.getState().getLeader())) {
+        delays.recordRoundTrip(nowMillis - heartbeat.echoedMillis() - extraMillis);
+      }
+    }
     // A peer keeps writing to an earlier process at this address, which only introduces the peer.
     peersByIncarnation.merge(
         sender.incarnation(),
-        new Peer(sender, heartbeat, nowMillis, extraMillis),
+        new Peer(sender, heartbeat, nowMillis, echoReceiveMillis, extraMillis),
         (previous, received) ->
             heartbeat.echoedIncarnation() == self.incarnation()
                     && previous.heartbeat().sendMillis() <= heartbeat.sendMillis()

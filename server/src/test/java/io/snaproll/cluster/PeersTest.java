@@ -27,13 +27,15 @@ class PeersTest {
     Lake lake = Lake.create(DirectoryStore.create(directory), LakeConfigs.create(1));
     try (SystemEnvironment environment = new SystemEnvironment(Throwable::printStackTrace)) {
       LogFollower follower = new Cluster(environment, network.connect(self), lake, self).log();
+      ObservedDelays delays = new ObservedDelays(environment::monotonicMillis);
       Peers peers =
           new Peers(
               environment,
               network.connect(self),
               follower,
               new RelayLinks(),
-              new LakeWriteMonitor(environment, lake.store(), self),
+              new LakeWriteMonitor(environment, lake.store(), delays, self),
+              delays,
               self);
       Member peer = createMember(2);
       Member lastSender = createMember(3);

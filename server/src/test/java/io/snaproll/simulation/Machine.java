@@ -29,6 +29,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** A host with a wall clock and disks, which runs the production {@link Node} in a process. */
 final class Machine {
@@ -55,6 +56,7 @@ final class Machine {
   private long startMicros;
   private long clockErrorMillis;
   private long storeOutageEndMicros;
+  private LongSupplier storeDelayMicros;
   private int logListingCount;
   private SimulatedProcess process;
   private Executor eventLoop;
@@ -294,6 +296,11 @@ final class Machine {
     clockErrorMillis = errorMillis;
   }
 
+  /** Delays each step of a store operation by a further {@code delayMicros}. */
+  void slowDownStore(LongSupplier delayMicros) {
+    storeDelayMicros = delayMicros;
+  }
+
   void cutStore(long endMicros) {
     storeOutageEndMicros = Math.max(storeOutageEndMicros, endMicros);
   }
@@ -385,6 +392,9 @@ final class Machine {
 
   private void interceptStore(SimulatedStore.Step step, String key) throws IOException {
     logListingCount += key.equals("boundary/") ? 1 : 0;
+    if (storeDelayMicros != null) {
+      process.sleep(storeDelayMicros.getAsLong());
+    }
     WriteStall stall = writeStall;
     if (stall != null && step == SimulatedStore.Step.WRITE && key.startsWith(stall.keyPrefix())) {
       writeStall = null;

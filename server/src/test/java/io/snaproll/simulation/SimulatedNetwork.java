@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.ToLongFunction;
 
 /**
  * Delivers messages in their wire form to whichever process has the recipient's port by then. It
@@ -35,6 +36,7 @@ final class SimulatedNetwork {
   private final Multiset<String> shardReadCountsByRecipientId = HashMultiset.create();
   private BiPredicate<String, Integer> dropFilter = (_, _) -> false;
   private long bulkDelayMicros;
+  private ToLongFunction<String> queueDelayMicros = _ -> 0;
 
   SimulatedNetwork(Scheduler scheduler, Scenario scenario) {
     this.scheduler = scheduler;
@@ -59,6 +61,11 @@ final class SimulatedNetwork {
   /** Models a queue on every bulk connection. */
   void setBulkDelayMicros(long bulkDelayMicros) {
     this.bulkDelayMicros = bulkDelayMicros;
+  }
+
+  /** Models a queue of received messages on each node, whose id the function takes. */
+  void setQueueDelayMicros(ToLongFunction<String> queueDelayMicros) {
+    this.queueDelayMicros = queueDelayMicros;
   }
 
   /** Returns how many requests for remote shards were sent. */
@@ -86,6 +93,7 @@ final class SimulatedNetwork {
         scheduler.drawChance(faultRate)
             ? scheduler.drawDuration(10 * MILLISECOND, 15 * SECOND)
             : scheduler.random().nextLong(50, scenario.networkLatencyMicros());
+    delayMicros += queueDelayMicros.applyAsLong(recipient.nodeId());
     scheduler.schedule(
         delayMicros + (sender.region().equals(recipient.region()) ? 0 : REGION_DELAY_MICROS),
         () -> endpointsByPort.get(recipient.port()).receive(sender, encoded));
