@@ -18,20 +18,33 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keys the text of each key's columns
  * @param maxVersion for a source's table, the last version to erase; later ones equal the database
+ * @param maxSnapshotId the last snapshot whose events are erased, which the log sets to that of the
+ *     request. Null for a request below feature level 5, which erases them up to {@link
+ *     Erasures#cutoffSnapshotId}.
  */
 public record Erasure(
     int tableId,
     List<Integer> columnIndexes,
     List<List<String>> keys,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long maxVersion) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long maxVersion,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long maxSnapshotId) {
   public static final int MAX_KEY_COUNT = 10_000;
 
   public Erasure(int tableId, List<Integer> columnIndexes, List<List<String>> keys) {
-    this(tableId, columnIndexes, keys, null);
+    this(tableId, columnIndexes, keys, null, null);
   }
 
   public Erasure limitVersion(long version) {
-    return new Erasure(tableId, columnIndexes, keys, version);
+    return new Erasure(tableId, columnIndexes, keys, version, maxSnapshotId);
+  }
+
+  Erasure limitSnapshot(@Nullable Long snapshotId) {
+    return new Erasure(tableId, columnIndexes, keys, maxVersion, snapshotId);
+  }
+
+  /** Returns whether the events of {@code snapshotId} are after {@link #maxSnapshotId}. */
+  public boolean precedesSnapshot(long snapshotId) {
+    return maxSnapshotId != null && snapshotId > maxSnapshotId;
   }
 
   public boolean isReadBy(View view) {

@@ -58,11 +58,27 @@ final class ErasureRules {
                   && ((change.views() != null && !change.views().createdNamesById().isEmpty())
                       || (change.tables() != null
                           && change.tables().alteredIds().contains(erasures.last().tableId())));
-          case Command.StartErasure start ->
-              erasures.rewritesData() && !start.erasure().equals(erasures.last());
+          case Command.StartErasure start -> erasures.rewritesData() && !isRetry(start.erasure());
           default -> false;
         };
     return conflicts ? createConflict() : null;
+  }
+
+  /** An equal request after later events is for their values too, which the running one keeps. */
+  private boolean isRetry(Erasure request) {
+    return request.equals(erasures.last().limitSnapshot(null))
+        && erasures.laterEventSnapshotId() == null;
+  }
+
+  /** Call it with the files of each entry, after the entry's commands. */
+  void recordFiles(List<Snapshot.CommittedFile> files, long entryId) {
+    if (erasures.rewritesData()
+        && erasures.laterEventSnapshotId() == null
+        && erasures.last().precedesSnapshot(entryId)
+        && files.stream().anyMatch(file -> file.file().tableId() == erasures.last().tableId())) {
+      erasures = erasures.recordLaterEvent(entryId);
+      catalog.publishErasures(erasures);
+    }
   }
 
   /**
@@ -105,6 +121,7 @@ final class ErasureRules {
   /** A step that is stale or repeated has no effect. */
   Outcome execute(
       Command.ErasureStep step,
+      int featureLevel,
       int schemaVersion,
       int bucketCount,
       long entryId,
@@ -117,10 +134,11 @@ final class ErasureRules {
         if (parts.queueParts(partIds, erasure.tableId()) instanceof Outcome.Refused refused) {
           return refused;
         }
-        erasures =
-            erasures.rewritesData()
-                ? erasures
-                : erasures.start(erasure, readableVersions.get(), entryId);
+        if (!erasures.rewritesData()) {
+          Long maxSnapshotId = featureLevel >= FeatureLevel.RELEASE_5 ? entryId : null;
+          erasures =
+              erasures.start(erasure.limitSnapshot(maxSnapshotId), readableVersions.get(), entryId);
+        }
       }
       case Command.ReportErasedBuckets(int number, int erasedCount) -> {
         if (isCurrent(number, Phase.KEY_INDEX)) {
@@ -158,7 +176,8 @@ final class ErasureRules {
     ErasurePart part = erasures.rewritesData() ? null : parts.pollQueuedPart();
     if (part != null) {
       Erasure next =
-          new Erasure(part.tableId(), erasures.last().columnIndexes(), part.decodeKeys());
+          new Erasure(part.tableId(), erasures.last().columnIndexes(), part.decodeKeys())
+              .limitSnapshot(erasures.last().maxSnapshotId());
       erasures = erasures.start(next, readableVersions.get(), entryId);
     }
   }

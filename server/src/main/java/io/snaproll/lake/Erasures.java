@@ -17,15 +17,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param count the erasures that were started, which numbers the last
  * @param last loses its keys when the events are rewritten
- * @param startSnapshotId from this snapshot on, the merge removes the values from new events
- * @param cutoffSnapshotId the last snapshot to which the last erasure past {@link Phase#KEY_INDEX}
- *     applies
+ * @param startSnapshotId from this snapshot on, the merge stores no value that is to be erased
+ * @param cutoffSnapshotId the snapshot at which the last erasure past {@link Phase#KEY_INDEX} ended
+ *     that phase. No later event or index checkpoint has its values.
  * @param progress the buckets that are rewritten, or in later phases the last snapshot that is
  * @param updateSnapshotId the last entry that changed this record
  * @param rewriteSnapshotId the last entry that rewrote a pack
  * @param columnIndexesByTableId the columns of all erasures past {@link Phase#KEY_INDEX}
  * @param readableSchemaVersions those of the retained, pinned and tagged snapshots when the last
  *     erasure started, or when the lake reached feature level 5; empty below that level
+ * @param laterEventSnapshotId the first after {@link Erasure#maxSnapshotId} with events of the
+ *     table
  */
 public record Erasures(
     int count,
@@ -37,7 +39,8 @@ public record Erasures(
     long updateSnapshotId,
     long rewriteSnapshotId,
     Map<Integer, List<Integer>> columnIndexesByTableId,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> readableSchemaVersions) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> readableSchemaVersions,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long laterEventSnapshotId) {
   public static final Erasures NONE =
       new Erasures(
           0,
@@ -49,7 +52,8 @@ public record Erasures(
           0,
           0,
           Map.of(),
-          List.of());
+          List.of(),
+          null);
 
   /** What the last erasure is removing the values from. */
   public enum Phase {
@@ -136,7 +140,23 @@ public record Erasures(
         entryId,
         rewriteSnapshotId,
         columnIndexesByTableId,
-        readableVersions);
+        readableVersions,
+        erasure.precedesSnapshot(entryId) ? laterEventSnapshotId : null);
+  }
+
+  Erasures recordLaterEvent(long entryId) {
+    return new Erasures(
+        count,
+        last,
+        phase,
+        startSnapshotId,
+        cutoffSnapshotId,
+        progress,
+        updateSnapshotId,
+        rewriteSnapshotId,
+        columnIndexesByTableId,
+        readableSchemaVersions,
+        entryId);
   }
 
   public Erasures withReadableSchemaVersions(List<Integer> versions, long entryId) {
@@ -150,7 +170,8 @@ public record Erasures(
         entryId,
         rewriteSnapshotId,
         columnIndexesByTableId,
-        versions);
+        versions,
+        laterEventSnapshotId);
   }
 
   Erasures recordBuckets(int erasedCount, int bucketCount, long entryId) {
@@ -172,14 +193,16 @@ public record Erasures(
         entryId,
         rewriteSnapshotId,
         columns,
-        readableSchemaVersions);
+        readableSchemaVersions,
+        laterEventSnapshotId);
   }
 
   Erasures recordRewrite(long lastSnapshotId, long entryId) {
     return lastSnapshotId < cutoffSnapshotId
         ? update(last, phase, lastSnapshotId, entryId, entryId)
         : update(
-            new Erasure(last.tableId(), last.columnIndexes(), List.of()),
+            new Erasure(
+                last.tableId(), last.columnIndexes(), List.of(), null, last.maxSnapshotId()),
             Phase.REPLACED_FILES,
             lastSnapshotId,
             entryId,
@@ -202,6 +225,7 @@ public record Erasures(
         entryId,
         rewriteId,
         columnIndexesByTableId,
-        readableSchemaVersions);
+        readableSchemaVersions,
+        laterEventSnapshotId);
   }
 }

@@ -346,6 +346,7 @@ public final class LakeState {
       sourceRules.removeErrorValues(getErasures().last().tableId());
       cursors.removeOnlyWriter(getErasures().last().tableId());
     }
+    erasureRules.recordFiles(files, entry.snapshotId());
     schemaChanges.switchReadyViews(entry.snapshotId(), this::getSources);
     schemaChanges.dropRetiredViews(oldestRetainedSnapshotId, entry.snapshotId());
     schemaChanges.publish();
@@ -508,6 +509,7 @@ public final class LakeState {
     Outcome outcome =
         erasureRules.execute(
             step,
+            rules.featureLevel(),
             version,
             membershipRules.getMembership().bucketOwners().size(),
             entry.snapshotId(),

@@ -14,9 +14,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps erased values out of one bucket's index. New rows are masked as they are stored, and one
- * compaction of the whole index rewrites the others. A column that was ever erased uses no {@link
- * TextDictionary}, which would keep its values. One thread at a time uses an instance.
+ * Keeps erased values out of one bucket's index. One compaction of the whole index rewrites the
+ * rows. It cannot tell when a row was stored, so the table's rows after {@link
+ * Erasure#maxSnapshotId} get a stamp, and keep their values. An index that needs no such
+ * compaction, because it is built while the events are rewritten, masks the rows as it stores them.
+ * So does any index up to the cutoff of an erasure without that snapshot id.
+ *
+ * <p>A column that was ever erased uses no {@link TextDictionary}, which would keep its values. One
+ * thread at a time uses an instance.
  */
 final class BucketEraser {
   private final SchemaCatalog catalog;
@@ -55,7 +60,15 @@ final class BucketEraser {
         codecs.pinCodec(tableId).disableDictionaries(mask.erasure().columnIndexes());
       }
     }
-    codecs.getPinnedCodecs().forEach(codec -> codec.setMask(isAfterCutoff ? null : mask));
+    boolean isMasked =
+        mask != null && !isAfterCutoff && !mask.erasure().precedesSnapshot(snapshotId);
+    for (RowCodec codec : codecs.getPinnedCodecs()) {
+      codec.setMask(isMasked ? mask : null);
+      codec.setStamp(RowCodec.NO_STAMP);
+    }
+    if (current.rewritesData() && current.last().precedesSnapshot(snapshotId)) {
+      codecs.pinCodec(current.last().tableId()).setStamp(snapshotId);
+    }
   }
 
   /** Returns what applies the last erasure to the entries that {@code index} has now. */
@@ -69,7 +82,7 @@ final class BucketEraser {
         erasures.columnIndexesByTableId().getOrDefault(table.id(), List.of()));
     codec.disableDictionaries(columnIndexes);
     codec.freezeDictionaries();
-    codec.setMask(erasures.last().createMask(table));
+    Erasure.Mask mask = erasures.last().createMask(table);
     KeyEncoder keyEncoder = new KeyEncoder(table);
     RowBatch keyRows = new RowBatch(table, 1);
     keyRows.addRow();
@@ -87,6 +100,11 @@ final class BucketEraser {
       if (RowCodec.isTombstone(value)) {
         return value;
       }
+      long stamp = RowCodec.getStamp(value);
+      boolean isLaterRow = erasures.last().precedesSnapshot(stamp);
+      codec.setMask(isLaterRow ? null : mask);
+      // The erasure's queued parts need the stamp too.
+      codec.setStamp(isLaterRow ? stamp : RowCodec.NO_STAMP);
       return codec.encode(codec.decode(value, keyRows, 0), 0, unusedOverlay).toByteArray();
     };
   }

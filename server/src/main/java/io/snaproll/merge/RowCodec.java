@@ -28,8 +28,14 @@ import org.jspecify.annotations.Nullable;
  * <p>A value is an LEB128 code. That of a number is its zigzag encoding. That of a timestamp is the
  * same for its count of the largest unit that divides it, above two bits for that unit. That of a
  * text is its code in the {@link TextDictionary}, or announces a UUID or other bytes that follow.
+ *
+ * <p>A row that is stored during an erasure of its table starts with a <i>stamp</i>: the bytes 0x80
+ * and 0, with which no version starts, and then the id of its snapshot. See {@link BucketEraser}.
  */
 final class RowCodec {
+  static final long NO_STAMP = 0;
+
+  private static final byte[] STAMP_PREFIX = {(byte) 0x80, 0};
   private static final int UUID_CODE = TextDictionary.MAX_SIZE;
   private static final int EMPTY_TEXT_CODE = UUID_CODE + 1;
   private static final int COLUMN_HEAP_BYTES = 128;
@@ -60,6 +66,7 @@ final class RowCodec {
 
   private RowBatch decoded;
   private Erasure.@Nullable Mask mask;
+  private long stampSnapshotId = NO_STAMP;
 
   /** Creates a codec that continues the values of {@code source}. */
   RowCodec(Table table, TextDictionary.Source source) throws IOException {
@@ -140,15 +147,41 @@ final class RowCodec {
     this.mask = mask;
   }
 
+  /** Sets the stamp of the rows that {@link #encode} writes: a snapshot id or {@link #NO_STAMP}. */
+  void setStamp(long snapshotId) {
+    stampSnapshotId = snapshotId;
+  }
+
+  /** Returns the snapshot id in the stamp of {@code value}, or {@link #NO_STAMP}. */
+  static long getStamp(byte[] value) {
+    return hasStamp(value, 0)
+        ? new ByteReader(value, STAMP_PREFIX.length).readUnsigned()
+        : NO_STAMP;
+  }
+
+  private static boolean hasStamp(byte[] array, int offset) {
+    return array[offset] == STAMP_PREFIX[0] && array[offset + 1] == STAMP_PREFIX[1];
+  }
+
+  /** Returns the offset of the version of the value at {@code offset}. */
+  private static int skipStamp(byte[] array, int offset) {
+    if (!hasStamp(array, offset)) {
+      return offset;
+    }
+    ByteReader reader = new ByteReader(array, offset + STAMP_PREFIX.length);
+    reader.readUnsigned();
+    return reader.position();
+  }
+
   static long getVersion(byte[] value) {
-    return new ByteReader(value).readSigned();
+    return new ByteReader(value, skipStamp(value, 0)).readSigned();
   }
 
   /** Orders two values by version, and between equal ones puts a tombstone last. */
   static int compareVersions(
       byte[] array, int firstOffset, int firstEnd, int secondOffset, int secondEnd) {
-    ByteReader first = new ByteReader(array, firstOffset);
-    ByteReader second = new ByteReader(array, secondOffset);
+    ByteReader first = new ByteReader(array, skipStamp(array, firstOffset));
+    ByteReader second = new ByteReader(array, skipStamp(array, secondOffset));
     int order = Long.compare(first.readSigned(), second.readSigned());
     return order != 0
         ? order
@@ -156,7 +189,7 @@ final class RowCodec {
   }
 
   static boolean isTombstone(byte[] value) {
-    ByteReader reader = new ByteReader(value);
+    ByteReader reader = new ByteReader(value, skipStamp(value, 0));
     reader.readSigned();
     return !reader.hasRemaining();
   }
@@ -176,6 +209,10 @@ final class RowCodec {
 
   private ByteWriter encodeRow(RowBatch rows, int rowIndex, Overlay overlay) {
     writer.clear();
+    if (stampSnapshotId != NO_STAMP && !rows.isDeleted(rowIndex)) {
+      writer.writeRaw(STAMP_PREFIX, 0, STAMP_PREFIX.length);
+      writer.writeUnsigned(stampSnapshotId);
+    }
     writer.writeSigned(rows.getLong(table.versionColumnIndex(), rowIndex));
     if (!rows.isDeleted(rowIndex)) {
       int flagsOffset = writer.size();
@@ -209,7 +246,7 @@ final class RowCodec {
         decoded.setLong(columnIndex, 0, keyRows.getLong(columnIndex, keyRowIndex));
       }
     }
-    ByteReader reader = new ByteReader(value);
+    ByteReader reader = new ByteReader(value, skipStamp(value, 0));
     decoded.setLong(table.versionColumnIndex(), 0, reader.readSigned());
     return readFields(reader, value.length, value.length, null);
   }
@@ -219,8 +256,7 @@ final class RowCodec {
    * and perhaps only {@code readColumns}. Returns null for a tombstone.
    */
   @Nullable RowBatch decodeColumns(byte[] array, int offset, int end, boolean[] readColumns) {
-    ByteReader reader = new ByteReader(array);
-    reader.seek(offset);
+    ByteReader reader = new ByteReader(array, skipStamp(array, offset));
     decoded.setLong(table.versionColumnIndex(), 0, reader.readSigned());
     return reader.position() == end ? null : readFields(reader, end, end - offset, readColumns);
   }

@@ -82,6 +82,32 @@ class ErasureRulesTest {
   }
 
   @Test
+  void takesAnEqualErasureForNoRetryAfterAnEventOfItsTable() {
+    apply(new Command.SetRules(LogRules.CURRENT));
+    apply(START_ERASURE);
+    commitEvent(1);
+    assertThat(apply(START_ERASURE)).isInstanceOf(Outcome.Applied.class);
+
+    commitEvent(0);
+
+    assertThat(apply(START_ERASURE))
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class,
+            refused -> assertThat(refused.code()).isEqualTo(ErrorCode.CONFLICT));
+  }
+
+  @Test
+  void erasureBelowLevel5HasNoSnapshotLimitAfterTheUpgrade() {
+    apply(new Command.SetRules(LogRules.CURRENT.withFeatureLevel(4)));
+    apply(START_ERASURE);
+    apply(new Command.SetRules(LogRules.CURRENT));
+    commitEvent(0);
+
+    assertThat(apply(START_ERASURE)).isInstanceOf(Outcome.Applied.class);
+    assertThat(state.getErasures().last().maxSnapshotId()).isNull();
+  }
+
+  @Test
   void waitsOnlyForThePinsOfFileReadersAndListsThem() {
     apply(new Command.SetRules(LogRules.CURRENT));
     Principal analyst = new Principal(AccessRole.ANALYST, "a");
@@ -114,6 +140,7 @@ class ErasureRulesTest {
     apply(new Command.StageErasurePart(unused));
     apply(new Command.StageErasurePart(queued));
     apply(createStart(queued));
+    long requestId = state.getLatest().id();
     apply(new Command.StageErasurePart(queued));
     byte[] stored = FeatureLevel.encode("manifest", state.getFeatureLevel(), state.toManifest());
     state =
@@ -128,7 +155,7 @@ class ErasureRulesTest {
 
     assertThat(state.getErasures().phase()).isEqualTo(Erasures.Phase.KEY_INDEX);
     assertThat(state.getErasures().last())
-        .isEqualTo(new Erasure(0, List.of(2), List.of(List.of("2"))));
+        .isEqualTo(new Erasure(0, List.of(2), List.of(List.of("2")), null, requestId));
     assertThat(state.countQueuedErasureParts()).isZero();
   }
 
@@ -175,6 +202,12 @@ class ErasureRulesTest {
     apply(START_ERASURE);
 
     assertThat(state.toManifest().loadHistory().onlyWriters()).isEmpty();
+  }
+
+  private void commitEvent(int tableId) {
+    EventFile file = new EventFile(tableId, "data/file-" + state.getLatest().id(), 1, 1, 0, 1);
+    assertThat(apply(new Command.CommitEvents(List.of(file), 1, List.of(), List.of(), 0)))
+        .isNotInstanceOf(Outcome.Refused.class);
   }
 
   private static ErasurePart createPart(int tableId, String key) {

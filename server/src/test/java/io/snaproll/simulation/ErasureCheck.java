@@ -39,6 +39,11 @@ final class ErasureCheck {
   private final Set<String> erasedEmails = new HashSet<>();
   private long lastRewriteMicros;
 
+  /** The snapshot at which the last erasure's first part started, and the values at that time. */
+  private long requestSnapshotId;
+
+  private Multimap<RowKey, String> erasableEmails = ArrayListMultimap.create();
+
   ErasureCheck(Scheduler scheduler, Storage storage) {
     this.scheduler = scheduler;
     this.storage = storage;
@@ -51,6 +56,10 @@ final class ErasureCheck {
   /** Records the entry {@code snapshotId}, given its events and the state after it. */
   void recordEntry(long snapshotId, List<RowBatch> batches, Erasures erasures) {
     batches.forEach(this::recordEmails);
+    if (erasures.startSnapshotId() == snapshotId && erasures.rewriteSnapshotId() != snapshotId) {
+      requestSnapshotId = snapshotId;
+      erasableEmails = ArrayListMultimap.create(retainedEmails);
+    }
     if (erasures.cutoffSnapshotId() == snapshotId) {
       recordCutoff(erasures.last());
     } else if (erasures.rewriteSnapshotId() == snapshotId) {
@@ -62,6 +71,10 @@ final class ErasureCheck {
         && erasures.phase() == Erasures.Phase.COMPLETE) {
       checkCompletion();
     }
+  }
+
+  long getRequestSnapshotId() {
+    return requestSnapshotId;
   }
 
   /** Returns the erased values of each object that has any. */
@@ -103,8 +116,12 @@ final class ErasureCheck {
   private void recordCutoff(Erasure erasure) {
     if (erasure.columnIndexes().contains(EventModel.EMAIL_COLUMN_INDEX)) {
       for (List<String> key : erasure.keys()) {
-        erasedEmails.addAll(
-            retainedEmails.removeAll(new RowKey(erasure.tableId(), key.getFirst())));
+        RowKey rowKey = new RowKey(erasure.tableId(), key.getFirst());
+        erasedEmails.addAll(erasableEmails.get(rowKey));
+        retainedEmails.get(rowKey).removeAll(erasableEmails.get(rowKey));
+        if (retainedEmails.containsKey(rowKey)) {
+          scheduler.count(Coverage.ERASURE_BESIDE_LATER_VALUE);
+        }
       }
     }
     for (String key : findErasedEmails().keySet()) {

@@ -193,7 +193,9 @@ final class History implements Storage.Listener {
     Erasures erasures = state.getErasures();
     erasedValues.recordEntry(entry.snapshotId(), batches, erasures);
     if (erasures.cutoffSnapshotId() == entry.snapshotId()) {
-      events.replaceAll(event -> event.applyErasure(erasures.last()));
+      events
+          .subList(0, commits.get((int) erasedValues.getRequestSnapshotId()).totalEventCount())
+          .replaceAll(event -> event.applyErasure(erasures.last()));
     }
     commits.add(new Commit(state.getLatest(), scheduler.getNowMicros(), events.size()));
     commitListener.onCommitted(entry.snapshotId(), added);

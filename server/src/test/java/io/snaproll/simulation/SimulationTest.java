@@ -48,6 +48,7 @@ class SimulationTest {
           .containsKeys(
               Coverage.ERASURE_COMPLETED,
               Coverage.ERASURE_OF_QUEUED_PART,
+              Coverage.ERASURE_BESIDE_LATER_VALUE,
               Coverage.ERASURE_FROM_EVENT_FILE);
       // The log refuses an erasure during the rebuild of a tag, and the reverse.
       assertThat(runner.getOverlappingPairs())

@@ -128,22 +128,48 @@ class EraseAfterChangesTest {
   }
 
   @Test
-  @ExpectedFailure("the value that was written after the request")
   void valueThatIsWrittenDuringAnErasureStays() {
     changeSchema(client, "ALTER TABLE orders ADD COLUMN email VARCHAR");
     commitBuyer("first", EMAIL);
+    commitBuyer("of-part", EMAIL);
+    commitBuyer("unchanged", EMAIL);
     // Without a merge node, the erasure stays in its first phase.
     restartNode("ingest,serve");
-    String erasure = formatJson("{'table':'orders','columns':['email'],'keys':[['first']]}");
+    String part = formatJson("{'table':'orders','keys':[['of-part'],['unchanged']]}");
+    String partId =
+        client.sendWithRetries("POST", "/v1/erasure/parts", part).getField("part_id").asString();
+    String erasure =
+        formatJson(
+            "{'table':'orders','columns':['email'],'keys':[['first']],'part_ids':['%s']}", partId);
     client.sendWithRetries("POST", "/v1/erasure", erasure).requireStatus(200);
+    // The versions equal those of the erased rows.
     commitBuyer("first", "new@example.com");
+    commitBuyer("of-part", "new@example.com");
     restartNode(Cluster.ALL_ROLES);
     waitUntil(
         "the erasure is complete", () -> client.getPath("/v1/erasure").body().contains("complete"));
 
-    assertThat(client.getPath("/v1/tables/orders/rows?order_id=first").requireStatus(200).body())
+    assertThat(List.of("first", "of-part"))
         .as("the value that was written after the request")
-        .contains("new@example.com");
+        .allSatisfy(orderId -> assertThat(lookUpOrder(orderId)).contains("new@example.com"));
+    assertThat(lookUpOrder("unchanged")).doesNotContain(EMAIL);
+    assertThat(ValueSearch.listFilesWithText(cluster.getLakeDirectory(), EMAIL)).isEmpty();
+    Launcher.Result keys =
+        Launcher.runCommand(
+            "erase",
+            "--lake=" + cluster.getLakeDirectory(),
+            "--url=" + client.getUrl(),
+            "--table=orders",
+            "--where=email=new@example.com",
+            "--columns=email",
+            "--dry-run");
+    assertThat(keys.standardOutput().lines())
+        .as("the keys whose events have the later value")
+        .containsExactlyInAnyOrder("[\"first\"]", "[\"of-part\"]");
+  }
+
+  private String lookUpOrder(String orderId) {
+    return client.getPath("/v1/tables/orders/rows?order_id=" + orderId).requireStatus(200).body();
   }
 
   private void restartNode(String roles) {

@@ -128,7 +128,9 @@ public final class PackEraser {
   }
 
   private boolean isErased(EventFileReader.Rows rows, int rowIndex) {
-    return rows.origins()[rowIndex] <= erasures.cutoffSnapshotId()
+    long snapshotId = rows.origins()[rowIndex];
+    return snapshotId <= erasures.cutoffSnapshotId()
+        && !erasures.last().precedesSnapshot(snapshotId)
         && mask.matches(rows.batch(), rowIndex);
   }
 
