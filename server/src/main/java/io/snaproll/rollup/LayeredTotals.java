@@ -135,6 +135,8 @@ final class LayeredTotals {
       for (LayeredSlice.Part part : slice.parts()) {
         part.page()
             .sumBlocks(
+                0,
+                part.page().blockCount(),
                 slice.slotMask(),
                 accumulatorIndex,
                 PageTerms.ALL_UNITS,

@@ -42,6 +42,7 @@ final class Page {
   private final int entryCapacity;
   private final int[] slab;
   private final SeriesBounds bounds;
+  private final ShardValueIndex valueIndex;
   private volatile CoarseColumns[] columns = NO_COLUMNS;
   private volatile int freedBlockCount;
 
@@ -56,6 +57,17 @@ final class Page {
 
   /** Creates a page with room for {@code blockCount} blocks of {@code slabLength} in total. */
   Page(long startTime, int width, int blockCount, int slabLength, SeriesBounds bounds) {
+    this(startTime, width, blockCount, slabLength, bounds, new ShardValueIndex());
+  }
+
+  private Page(
+      long startTime,
+      int width,
+      int blockCount,
+      int slabLength,
+      SeriesBounds bounds,
+      ShardValueIndex valueIndex) {
+    this.valueIndex = valueIndex;
     this.startTime = startTime;
     this.width = width;
     this.bounds = bounds;
@@ -74,6 +86,10 @@ final class Page {
 
   SeriesBounds bounds() {
     return bounds;
+  }
+
+  ShardValueIndex valueIndex() {
+    return valueIndex;
   }
 
   CoarseColumns[] listColumns() {
@@ -259,7 +275,8 @@ final class Page {
    * #ABSENT}, or null if none is left. Writer only.
    */
   @Nullable Page renumberSeries(IntUnaryOperator mapping) {
-    Page page = copy(mapping, 0, bounds.renumberSeries(mapping));
+    Page page =
+        copy(mapping, 0, bounds.renumberSeries(mapping), valueIndex.renumberSeries(mapping));
     return page.entryCount == 0 ? null : page;
   }
 
@@ -268,6 +285,7 @@ final class Page {
         + ArrayFootprint.estimateBytes(directory.length, Long.BYTES)
         + ArrayFootprint.estimateBytes(slab.length, Integer.BYTES)
         + bounds.estimateSizeBytes()
+        + valueIndex.estimateSizeBytes()
         + Arrays.stream(columns).mapToLong(CoarseColumns::estimateSizeBytes).sum();
   }
 
@@ -278,7 +296,7 @@ final class Page {
         && (hasFreeBlock(sizeClass) || sizeClass * width <= slab.length - usedLength)) {
       return this;
     }
-    Page replacement = copy(IntUnaryOperator.identity(), sizeClass * width, bounds);
+    Page replacement = copy(IntUnaryOperator.identity(), sizeClass * width, bounds, valueIndex);
     replacement.columns = columns;
     return replacement;
   }
@@ -294,9 +312,13 @@ final class Page {
   }
 
   /** The copy has an eighth more room than its contents need, and {@code extraLength} beyond. */
-  private Page copy(IntUnaryOperator mapping, int extraLength, SeriesBounds newBounds) {
+  private Page copy(
+      IntUnaryOperator mapping,
+      int extraLength,
+      SeriesBounds newBounds,
+      ShardValueIndex newValueIndex) {
     int slabLength = Math.addExact(liveLength, liveLength / 8 + extraLength);
-    Page page = new Page(startTime, width, entryCount + 4, slabLength, newBounds);
+    Page page = new Page(startTime, width, entryCount + 4, slabLength, newBounds, newValueIndex);
     for (int entry = 0; entry < entryCapacity; entry++) {
       int oldIndex = getSeriesIndex(entry);
       int newIndex = oldIndex == ABSENT ? ABSENT : mapping.applyAsInt(oldIndex);

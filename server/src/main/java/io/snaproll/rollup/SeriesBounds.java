@@ -39,7 +39,10 @@ final class SeriesBounds {
   private final int width;
   private volatile long[][] partitions = NO_PARTITIONS;
 
-  /** Until a cell is negative, a block's last row is the sum of its positive cells. */
+  /**
+   * Until a cell is negative, a block's last row is the sum of its positive cells. Only {@link
+   * Page#bounds} maintains it.
+   */
   private boolean hasNegativeCell;
 
   SeriesBounds(int width) {
@@ -88,20 +91,26 @@ final class SeriesBounds {
     }
   }
 
-  /** Like {@link #raiseBounds}, for a block in which only one cell has changed. Writer only. */
-  void recordChange(
+  /**
+   * Like {@link #raiseBounds}, for a block in which only one cell has changed. Returns whether a
+   * rounded bound of the series has risen. Writer only.
+   */
+  boolean recordChange(
       SeriesDictionary dictionary, int seriesIndex, Page page, long[] oldCell, long[] newCell) {
     recordCells(newCell, width);
     long location = page.findLocation(seriesIndex);
+    boolean hasRisen = false;
     for (int i = 0; i < width; i++) {
       long increase = Math.max(0, newCell[i]) - Math.max(0, oldCell[i]);
       if (increase > 0) {
         long bound = computeBound(page, location, i);
         if (bound == increase || createLeader(0, bound) != createLeader(0, bound - increase)) {
           raiseBound(dictionary.getPartition(seriesIndex), seriesIndex, i, bound);
+          hasRisen = true;
         }
       }
     }
+    return hasRisen;
   }
 
   /** Returns a copy without the series that are mapped to {@link Page#ABSENT}. Writer only. */
@@ -134,7 +143,7 @@ final class SeriesBounds {
   /** Returns the sum of a block's positive cells. */
   private long computeBound(Page page, long location, int accumulatorIndex) {
     int rowCount = Blocks.countRows(location);
-    if (!hasNegativeCell) {
+    if (!page.bounds().hasNegativeCell) {
       return Blocks.sumAccumulator(page.slab(), location, width, 0, rowCount, accumulatorIndex);
     }
     long sum = 0;

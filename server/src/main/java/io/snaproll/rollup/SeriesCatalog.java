@@ -88,9 +88,63 @@ final class SeriesCatalog {
     return series;
   }
 
-  int countSeries(int dimension, DimensionValue value) {
-    int list = getIndex(dimension).findList(value);
-    return list == DimensionColumn.NO_LIST ? 0 : getIndex(dimension).countSeries(list, seriesCount);
+  /**
+   * Returns the {@code maxCount} lowest indexes, or fewer, of the series that have {@code value}.
+   */
+  int[] findFirstSeries(int dimension, DimensionValue value, int maxCount) {
+    DimensionColumn column = getIndex(dimension);
+    int list = column.findList(value);
+    if (list == DimensionColumn.NO_LIST) {
+      return IntArrays.EMPTY_ARRAY;
+    }
+    int[] series = new int[Math.min(maxCount, column.countSeries(list, seriesCount))];
+    column.copySeries(list, series.length, series, 0);
+    return series;
+  }
+
+  /** Returns whether at least {@code count} series with its shard value precede a series. */
+  boolean hasPredecessors(int seriesIndex, int count) {
+    DimensionColumn column = getIndex(layout.view().shardDimensionIndex());
+    int list = column.findList(column.getValue(seriesIndex));
+    return column.countSeries(list, seriesCount) > count
+        && column.getSeriesIndex(list, count) <= seriesIndex;
+  }
+
+  /**
+   * Returns the series that has {@code values}, by dimension index, or {@link Page#ABSENT}. It
+   * searches the shortest posting list of one of them.
+   */
+  int findSeriesByValues(DimensionValue[] values) {
+    int[] dimensions = layout.seriesDimensions();
+    DimensionColumn column = null;
+    int list = DimensionColumn.NO_LIST;
+    int count = 0;
+    for (int dimension : dimensions) {
+      if (columns[dimension] instanceof DimensionColumn index) {
+        int otherList = index.findList(values[dimension]);
+        if (otherList == DimensionColumn.NO_LIST) {
+          return Page.ABSENT;
+        }
+        int otherCount = index.countSeries(otherList, seriesCount);
+        if (column == null || otherCount < count) {
+          column = index;
+          list = otherList;
+          count = otherCount;
+        }
+      }
+    }
+    for (int position = 0; column != null && position < count; position++) {
+      int seriesIndex = column.getSeriesIndex(list, position);
+      int matchCount = 0;
+      while (matchCount < dimensions.length
+          && values[dimensions[matchCount]].equals(getValue(dimensions[matchCount], seriesIndex))) {
+        matchCount++;
+      }
+      if (matchCount == dimensions.length) {
+        return seriesIndex;
+      }
+    }
+    return Page.ABSENT;
   }
 
   /**

@@ -63,11 +63,11 @@ public final class SeriesPruner {
   }
 
   /** Returns those of {@code series} that can reach {@code threshold}, from their blocks. */
-  public int[] pruneSeries(TableReader reader, int[] series, long threshold) {
+  private int[] pruneSeries(TableReader reader, int[] series, long threshold) {
     if (series.length == 0 || !(reader instanceof HeapReader heap) || !heap.hasOneTermPerCell()) {
       return series;
     }
-    totals.sumSeries(heap, series);
+    totals.sumSeries(heap, heap.slices(), series);
     long min = descending ? threshold : Long.MIN_VALUE;
     long max = descending ? Long.MAX_VALUE : threshold;
     IntArrayList selected = new IntArrayList();
@@ -81,8 +81,8 @@ public final class SeriesPruner {
   }
 
   private int @Nullable [] selectByTotals(LayeredReader reader, long min, long max) {
-    long overlayBound =
-        new LeaderSelector(reader, filter, accumulatorIndex, this).findMaxBound(reader.overlay());
+    RankingContext context = new RankingContext(reader, filter, accumulatorIndex, Long.MAX_VALUE);
+    long overlayBound = SeriesRanking.createForShard(reader.overlay(), context).findMaxBound();
     return new LayeredTotals(reader, filter, accumulatorIndex)
         .selectSeries(min, max, overlayBound, descending ? limit : Long.MAX_VALUE);
   }

@@ -12,27 +12,18 @@ public record SeriesSelection(TableReader reader, int[] series) {
    * selecting more than {@link TableReader#MAX_BATCH_KEY_BYTES} of keys.
    *
    * @param shards for each listed value, the shard that holds it
-   * @param ranking null, or what narrows the series of the one listed value
    * @throws SnapshotUnavailableException if a shard cannot read {@code snapshotId}
    * @throws RequestException if the view or a selected cell has an error
    */
   public static SeriesSelection @Nullable [] selectByValue(
-      Shard[] shards,
-      DimensionValue[] values,
-      SeriesFilter filter,
-      long snapshotId,
-      int maxCount,
-      @Nullable TopSeriesSelector ranking) {
+      Shard[] shards, DimensionValue[] values, SeriesFilter filter, long snapshotId, int maxCount) {
     TableReader[] readers = TableReader.openAll(shards, values, filter, snapshotId);
     SeriesSelection[] selections = new SeriesSelection[readers.length];
     int remainingCount = maxCount;
     long keyBytes = 0;
     for (int i = 0; i < readers.length; i++) {
       DimensionValue value = filter.indexedDimension() >= 0 ? values[i] : null;
-      int[] series = ranking == null ? null : ranking.trySelectSeries(readers[i], values[i]);
-      if (series == null) {
-        series = readers[i].trySelectSeries(filter, value, remainingCount);
-      }
+      int[] series = readers[i].trySelectSeries(filter, value, remainingCount);
       if (series == null || series.length > remainingCount) {
         return null;
       }

@@ -4,6 +4,8 @@ import static io.snaproll.rollup.Blocks.countRowsBefore;
 
 import io.snaproll.rollup.PageSlices.Slice;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.BitSet;
@@ -18,6 +20,7 @@ import java.util.List;
 final class SeriesTotals {
   private static final int BATCH_SIZE = 128;
   private static final int MAX_REREAD_BLOCK_COUNT = 4;
+  private static final long BYTES_PER_MAP_ENTRY = 32;
 
   /** A probe costs as much as passing this many entries of a directory. */
   private static final int PROBE_COST = 4;
@@ -48,13 +51,13 @@ final class SeriesTotals {
   }
 
   /** Sums {@code series}, which are distinct. The reader {@link TableReader#hasOneTermPerCell}. */
-  void sumSeries(HeapReader reader, int[] series) {
+  void sumSeries(HeapReader reader, List<Slice> slices, int[] series) {
     reader.recordExaminedSeries(series.length);
     totals = new long[series.length];
     flags = new byte[series.length];
     positions = IntArrays.EMPTY_ARRAY;
     modifiedBlockCount = 0;
-    for (Slice slice : reader.slices()) {
+    for (Slice slice : slices) {
       if (series.length > BATCH_SIZE && slice.page().entryCapacity() / PROBE_COST < series.length) {
         traverseDirectory(reader, slice, series);
       } else {
@@ -62,7 +65,7 @@ final class SeriesTotals {
       }
     }
     if (modifiedBlockCount > 0) {
-      undoChanges(reader, series);
+      undoChanges(reader, slices, series);
     }
   }
 
@@ -72,9 +75,9 @@ final class SeriesTotals {
         || (flags[position] != 0 && totals[position] >= min && totals[position] <= max);
   }
 
-  /** Returns the total of a series, or 0 if it is unknown. */
-  long getKnownTotal(int position) {
-    return flags[position] >= UNKNOWN ? 0 : totals[position];
+  /** Returns the total of a series, or Long.MAX_VALUE if it is unknown. */
+  long getUpperBound(int position) {
+    return flags[position] >= UNKNOWN ? Long.MAX_VALUE : totals[position];
   }
 
   /** Drops the result of {@link #sumSeries}. */
@@ -163,22 +166,24 @@ final class SeriesTotals {
     flags[position] |= (byte) (Math.abs(totals[position]) >= 1L << 62 ? UNKNOWN : 0);
   }
 
-  private void undoChanges(HeapReader reader, int[] series) {
-    List<Slice> slices = reader.slices();
+  private void undoChanges(HeapReader reader, List<Slice> slices, int[] series) {
     TableLayout layout = reader.table().layout();
     // A few series are read exactly for less than a second pass over the log would cost.
     boolean undoes = modifiedBlockCount > MAX_REREAD_BLOCK_COUNT && slices.size() <= BATCH_SIZE;
     BitSet modifiedSeries = new BitSet();
+    Int2IntMap modifiedPositions = new Int2IntOpenHashMap();
+    reader.reserveBuffer(Math.min(modifiedBlockCount, series.length) * BYTES_PER_MAP_ENTRY);
     for (int position = 0; position < series.length; position++) {
-      if ((flags[position] & (NEEDS_UNDO | UNKNOWN)) == NEEDS_UNDO) {
-        modifiedSeries.set(series[position], undoes);
-        flags[position] |= (byte) (undoes ? 0 : UNKNOWN);
+      if ((flags[position] & (NEEDS_UNDO | UNKNOWN)) == NEEDS_UNDO && undoes) {
+        modifiedSeries.set(series[position]);
+        modifiedPositions.put(series[position], position);
+      } else if ((flags[position] & NEEDS_UNDO) != 0) {
+        flags[position] |= UNKNOWN;
       }
     }
     if (!undoes) {
       return;
     }
-    indexPositions(reader, series);
     long firstTime = Long.MAX_VALUE;
     long lastTime = Long.MIN_VALUE;
     for (Slice slice : slices) {
@@ -196,18 +201,19 @@ final class SeriesTotals {
               reader.reserveBuffer((long) series.length * Integer.BYTES);
               undoneSlots[sliceIndex] = new int[series.length];
             }
-            int position = positions[seriesIndex + 1] - 1;
+            int position = modifiedPositions.get(seriesIndex);
             if ((undoneSlots[sliceIndex][position] & (1 << slot)) == 0) {
               undoneSlots[sliceIndex][position] |= 1 << slot;
               long image = records[imageOffset + accumulatorIndex];
-              replaceCell(reader, slices.get(sliceIndex).page(), seriesIndex, slot, image);
+              replaceCell(
+                  reader, slices.get(sliceIndex).page(), seriesIndex, position, slot, image);
             }
           }
         });
   }
 
-  private void replaceCell(HeapReader reader, Page page, int seriesIndex, int slot, long image) {
-    int position = positions[seriesIndex + 1] - 1;
+  private void replaceCell(
+      HeapReader reader, Page page, int seriesIndex, int position, int slot, long image) {
     int entry = page.findEntry(seriesIndex);
     long location = entry == Page.ABSENT ? 0 : page.getLocation(entry);
     long cell =

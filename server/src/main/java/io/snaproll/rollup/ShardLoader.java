@@ -239,6 +239,7 @@ public final class ShardLoader {
       page = page.setBlock(seriesIndex, slotMask, cells, snapshotId);
       if (!excess && !table.layout().totals()) {
         bounds.raiseBounds(table.dictionary().getPartition(seriesIndex), seriesIndex, page);
+        page.valueIndex().addEntry(table, page, seriesIndex, snapshotId);
       }
     }
     pageBlocks.clear();

@@ -84,6 +84,18 @@ record TableLayout(
     return rowKey == null || totals ? -1 : rowKey.timeIndex();
   }
 
+  /** Returns whether a query can rank the series of one shard value by more than their unit. */
+  boolean ranksWithinShardValues() {
+    for (int dimension : seriesDimensions) {
+      if (dimension < view.dimensions().size()
+          && dimension != view.shardDimensionIndex()
+          && dimension != view.unitDimensionIndex()) {
+        return !totals && view.findRowKey() == null;
+      }
+    }
+    return false;
+  }
+
   /** Returns the start of the page of {@code time}. */
   long computeStartTime(long time) {
     return time - computeSlot(time) * bucketWidth;

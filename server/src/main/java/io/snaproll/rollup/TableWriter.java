@@ -157,11 +157,18 @@ final class TableWriter {
       int seriesIndex = source.getSeriesIndex(number);
       long time = source.getTime(number);
       System.arraycopy(source.addends(), number * cell.length, cell, 0, cell.length);
+      long oldEntryCount = cells.entryCount();
       Page page = cells.setCell(seriesIndex, time, cell, snapshotId, totals);
       if (hasBounds) {
         CoarseColumnSet.setCell(table, page, seriesIndex, table.layout().computeSlot(time), cell);
         cells.undoLog().copyImage(firstRecord + number, oldCell);
-        page.bounds().recordChange(table.dictionary(), seriesIndex, page, oldCell, cell);
+        boolean hasRisen =
+            page.bounds().recordChange(table.dictionary(), seriesIndex, page, oldCell, cell);
+        if (cells.entryCount() > oldEntryCount) {
+          page.valueIndex().addEntry(table, page, seriesIndex, snapshotId);
+        } else if (hasRisen) {
+          page.valueIndex().raiseBounds(table, page, seriesIndex);
+        }
       }
     }
   }

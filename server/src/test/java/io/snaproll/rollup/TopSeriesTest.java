@@ -3,7 +3,14 @@ package io.snaproll.rollup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.query.RollupFixture;
+import io.snaproll.query.execute.PartialResult;
 import io.snaproll.query.execute.PointQuery;
+import io.snaproll.query.format.QueryResult;
+import io.snaproll.query.plan.Query;
+import io.snaproll.rollup.replica.CheckpointFixture;
+import io.snaproll.runtime.WorkLimits;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,8 +20,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares a seller's top products with a sum over the live rows, while later snapshots arrive. */
@@ -49,11 +59,53 @@ final class TopSeriesTest {
       CompletableFuture<Long> apply = CompletableFuture.supplyAsync(fixture::commitSnapshot);
       for (int i = 0; i < 40; i++) {
         int readId = random.nextBoolean() ? id - 1 : random.nextInt(id);
-        checkRanking(random, readId, salesBySnapshot.get(readId));
+        checkRanking(fixture, random, readId, salesBySnapshot.get(readId));
       }
       assertThat(apply.join()).isEqualTo(id);
       salesBySnapshot.add(List.copyOf(sales));
     }
+  }
+
+  /** Snapshot 12 retracts most rows, so that the tables on the heap are compacted. */
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void topProductsEqualTheModelInEveryStorage(int seed, @TempDir Path directory)
+      throws IOException {
+    Random random = new Random(seed);
+    CheckpointFixture checkpoints = new CheckpointFixture(fixture, directory);
+    List<List<Sale>> salesBySnapshot = new ArrayList<>(List.of(List.of()));
+    int oldestId = 0;
+    for (int id = 1; id <= 20; id++) {
+      for (int i = id == 12 ? sales.size() * 9 / 10 : 0; i > 0; i--) {
+        fixture.retractRow(sales.remove(random.nextInt(sales.size())).toRow());
+      }
+      changeSales(random, seed);
+      assertThat(fixture.commitSnapshot()).isEqualTo(id);
+      salesBySnapshot.add(List.copyOf(sales));
+      if (id % 3 == 0) {
+        int storage = random.nextInt(3);
+        oldestId = storage == 0 ? id : id - 1;
+        checkpoints.writeCheckpoints(oldestId, 0);
+        switch (storage) {
+          case 0 -> checkpoints.restoreShards(oldestId, Long.MAX_VALUE);
+          case 1 -> checkpoints.evictShards(oldestId, 0);
+          default -> fixture.release(oldestId);
+        }
+        int archivedId = random.nextInt(1, oldestId + 1);
+        RollupFixture archived = checkpoints.openArchived(archivedId);
+        for (int i = 0; i < 30; i++) {
+          checkRanking(archived, random, archivedId, salesBySnapshot.get(archivedId));
+        }
+      }
+      for (int i = 0; i < 30; i++) {
+        int readId = random.nextInt(oldestId, id + 1);
+        checkRanking(fixture, random, readId, salesBySnapshot.get(readId));
+      }
+    }
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("snaproll.test.seeds", 8));
   }
 
   @Test
@@ -85,7 +137,7 @@ final class TopSeriesTest {
       sales.add(
           new Sale(
               drawZipf(random, 30),
-              seed < 4 ? drawZipf(random, 2_000) : random.nextInt(400),
+              seed % 8 < 4 ? drawZipf(random, 2_000) : random.nextInt(400),
               random.nextInt(DAY_COUNT),
               random.nextInt(10) == 0 ? "EUR" : "USD",
               random.nextInt(10) == 0 ? null : cents));
@@ -97,7 +149,8 @@ final class TopSeriesTest {
     return (long) Math.pow(count + 1, random.nextDouble());
   }
 
-  private void checkRanking(Random random, long snapshotId, List<Sale> liveSales) {
+  private static void checkRanking(
+      RollupFixture source, Random random, long snapshotId, List<Sale> liveSales) {
     long seller = drawZipf(random, 30);
     String currency = random.nextInt(5) == 0 ? "EUR" : "USD";
     int firstDay = random.nextBoolean() ? 0 : random.nextInt(DAY_COUNT);
@@ -131,8 +184,33 @@ final class TopSeriesTest {
                 LocalDate.ofEpochDay(firstDay),
                 LocalDate.ofEpochDay(lastDay),
                 limit);
-    assertThat(fixture.readRows(text, snapshotId))
+    assertThat(source.readRows(text, snapshotId))
         .as("%s at snapshot %d", text, snapshotId)
         .isEqualTo(expected);
+    checkScan(source, text, snapshotId);
+    // Each row of several sellers is a series too, and a filter may reject the leaders.
+    String sellers = seller + "," + (seller + 1 + random.nextInt(3));
+    checkScan(
+        source,
+        text.replace(
+                "seller_id=" + seller,
+                "seller_id=" + sellers + "&product_id.gte=" + random.nextInt(20))
+            .replace("group_by=", "group_by=seller_id,"),
+        snapshotId);
+  }
+
+  /** Compares a ranking in the scan pool with the first of all rows, which no bound prunes. */
+  private static void checkScan(RollupFixture source, String text, long snapshotId) {
+    Query query = source.parser.parse(text);
+    PartialResult ranked = source.getShardSet().execute(query, snapshotId, WorkLimits.NONE);
+    String json =
+        RollupFixture.formatJson(QueryResult.merge(query, List.of(ranked), WorkLimits.NONE));
+    Query unlimited = source.parser.parse(text.replaceAll("&limit=.*", ""));
+    PartialResult all = source.getShardSet().execute(unlimited, snapshotId, WorkLimits.NONE);
+    PartialResult copy = PartialResult.decode(query, all.encode(WorkLimits.NONE), WorkLimits.NONE);
+    assertThat(json)
+        .as("%s at snapshot %d", text, snapshotId)
+        .isEqualTo(
+            RollupFixture.formatJson(QueryResult.merge(query, List.of(copy), WorkLimits.NONE)));
   }
 }

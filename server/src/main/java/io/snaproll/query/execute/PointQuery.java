@@ -4,11 +4,9 @@ import io.snaproll.change.DimensionValue;
 import io.snaproll.common.RequestException;
 import io.snaproll.query.plan.Query;
 import io.snaproll.query.plan.QueryCost;
-import io.snaproll.query.plan.RowOrder;
 import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.SeriesSelection;
 import io.snaproll.rollup.Shard;
-import io.snaproll.rollup.TopSeriesSelector;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.View;
@@ -31,6 +29,10 @@ public final class PointQuery {
   private final int listedDimension;
 
   private final DimensionValue[] listedValues;
+
+  /** Null unless the query is a ranking, which reads its rows in order to find them. */
+  private final @Nullable PartialResult rankedRows;
+
   private final int seriesCount;
   private final boolean complete;
 
@@ -39,7 +41,9 @@ public final class PointQuery {
       SeriesFilter filter,
       DimensionValue[] listedValues,
       SeriesSelection[] selections,
+      @Nullable PartialResult rankedRows,
       boolean complete) {
+    this.rankedRows = rankedRows;
     this.query = query;
     this.filter = filter;
     this.selections = selections;
@@ -81,19 +85,22 @@ public final class PointQuery {
       values = findSources(query, values, shards, sources);
       sources = values.length < sources.length ? Arrays.copyOf(sources, values.length) : sources;
     }
+    PartialResult ranked =
+        hasOneShardValue && values.length == 1
+            ? QueryExecutor.tryRankShardValue(query, filter, sources[0], snapshotId)
+            : null;
+    if (ranked != null) {
+      return new PointQuery(query, filter, values, new SeriesSelection[0], ranked, true);
+    }
     SeriesSelection[] selections =
         SeriesSelection.selectByValue(
-            sources,
-            values,
-            filter,
-            snapshotId,
-            MAX_EXAMINED_SERIES_COUNT,
-            hasOneShardValue && values.length == 1 ? createRanking(query, filter) : null);
+            sources, values, filter, snapshotId, MAX_EXAMINED_SERIES_COUNT);
     if (selections == null) {
       return null;
     }
     PointQuery plan =
-        new PointQuery(query, filter, values, selections, values.length == filter.values().length);
+        new PointQuery(
+            query, filter, values, selections, null, values.length == filter.values().length);
     boolean isCheap =
         plan.seriesCount <= maxSeriesCount
             || (hasOneShardValue
@@ -125,21 +132,10 @@ public final class PointQuery {
     Arrays.setAll(values, i -> filter.values()[i % valueCount]);
     SeriesSelection[] selections =
         SeriesSelection.selectByValue(
-            sources, values, filter, snapshotId, MAX_EXAMINED_SERIES_COUNT, null);
-    return selections == null ? null : new PointQuery(query, filter, values, selections, true);
-  }
-
-  /** Returns null unless each row is a series, and the query wants a few by a descending sum. */
-  private static @Nullable TopSeriesSelector createRanking(Query query, SeriesFilter filter) {
-    RowOrder.Key key = QueryExecutor.findBoundedMeasure(query);
-    return key != null
-            && key.descending()
-            && query.limit() > 0
-            && query.limit() <= QueryExecutor.MAX_CHEAP_RANKING_LIMIT
-            && !query.isByTime()
-            && query.hasSeriesLocalRows()
-        ? new TopSeriesSelector(filter, key.column().index(), (int) query.limit())
-        : null;
+            sources, values, filter, snapshotId, MAX_EXAMINED_SERIES_COUNT);
+    return selections == null
+        ? null
+        : new PointQuery(query, filter, values, selections, null, true);
   }
 
   /** Returns whether the shards include all that the query needs. */
@@ -154,6 +150,9 @@ public final class PointQuery {
    * @throws SnapshotUnavailableException if the snapshot has been released meanwhile
    */
   public OrderedRows execute(@Nullable Rows recycled) {
+    if (rankedRows != null) {
+      return OrderedRows.merge(query, List.of(rankedRows), WorkLimits.NONE);
+    }
     OrderedRows result =
         tryReadInOrder(
             recycled == null ? new Rows(query, WorkLimits.NONE) : recycled.recycle(query));

@@ -1,15 +1,18 @@
 package io.snaproll.query.execute;
 
+import static java.util.Objects.requireNonNull;
+
 import io.snaproll.change.DimensionValue;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.query.plan.Query;
 import io.snaproll.query.plan.RowOrder;
 import io.snaproll.rollup.CellConsumer;
-import io.snaproll.rollup.LeaderSelector;
+import io.snaproll.rollup.RankingContext;
 import io.snaproll.rollup.ScanMemory;
 import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.SeriesPruner;
+import io.snaproll.rollup.SeriesRanking;
 import io.snaproll.rollup.SeriesSelection;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SnapshotUnavailableException;
@@ -37,9 +40,11 @@ final class QueryExecutor {
 
   private static final long MAX_BYTES_PER_KEPT_ROW = 1_024;
 
-  static final int MAX_CHEAP_RANKING_LIMIT = 100;
+  private static final int MAX_CHEAP_RANKING_LIMIT = 100;
   private static final int MAX_CHEAP_RANKING_BUCKET_COUNT = 128;
-  private static final int MAX_CHEAP_RANKING_SERIES_COUNT = 8_192;
+
+  /** In the unit of {@link RankingContext}; about a millisecond. */
+  private static final int MAX_CHEAP_RANKING_COST = 32_768;
 
   /** Passes series of one reader, at most {@link #SERIES_BATCH_SIZE} at a time. */
   private interface SeriesSource {
@@ -56,9 +61,6 @@ final class QueryExecutor {
 
   /** The row that a later row must precede to be within the limit, or -1. */
   private int cutoffRow = -1;
-
-  /** The series that a ranking may still examine; negative once it has given up. */
-  private long remainingSeriesCount = Long.MAX_VALUE;
 
   QueryExecutor(Query query, SeriesFilter filter, Rows rows, WorkLimits limits) {
     this(query, filter, rows, limits, new ScanMemory(limits));
@@ -175,7 +177,7 @@ final class QueryExecutor {
   }
 
   /** Returns the first column of the order if it is a sum of cells, which their bounds limit. */
-  static RowOrder.@Nullable Key findBoundedMeasure(Query query) {
+  private static RowOrder.@Nullable Key findBoundedMeasure(Query query) {
     RowOrder.Key key = query.order().findLeadingMeasure();
     Measure.Rule rule = key == null ? null : key.column().measure().rule();
     return rule == Measure.Rule.SUM || rule == Measure.Rule.DISTINCT_COUNT ? key : null;
@@ -183,13 +185,18 @@ final class QueryExecutor {
 
   /** Returns whether {@link #tryRankCheaply} can succeed for {@code query}, given suitable data. */
   static boolean mayRankCheaply(Query query) {
+    return isShortRanking(query)
+        && query.timeRanges().size() <= 1
+        && query.filters()[query.view().shardDimensionIndex()] == null;
+  }
+
+  /** Returns whether each row is a series, and the query selects a few by a descending sum. */
+  private static boolean isShortRanking(Query query) {
     RowOrder.Key measure = findBoundedMeasure(query);
     return measure != null
         && measure.descending()
         && query.limit() <= MAX_CHEAP_RANKING_LIMIT
         && !query.isByTime()
-        && query.timeRanges().size() <= 1
-        && query.filters()[query.view().shardDimensionIndex()] == null
         && query.hasShardLocalRows()
         && query.hasSeriesLocalRows();
   }
@@ -207,16 +214,29 @@ final class QueryExecutor {
         return null;
       }
     }
-    QueryExecutor executor =
-        new QueryExecutor(query, filter, new Rows(query, WorkLimits.NONE), WorkLimits.NONE);
-    executor.remainingSeriesCount = MAX_CHEAP_RANKING_SERIES_COUNT;
-    executor.readShards(readers);
-    return executor.remainingSeriesCount < 0 ? null : new PartialResult(executor.rows);
+    return tryRankCheaply(query, filter, readers);
   }
 
-  private boolean tryExamineSeries(int count) {
-    remainingSeriesCount -= count;
-    return remainingSeriesCount >= 0;
+  /** Like {@link #tryRankCheaply}, for any query whose {@code filter} lists one shard value. */
+  static @Nullable PartialResult tryRankShardValue(
+      Query query, SeriesFilter filter, Shard shard, long snapshotId) {
+    if (!isShortRanking(query)) {
+      return null;
+    }
+    TableReader[] readers = TableReader.openAll(List.of(shard), filter, snapshotId);
+    return SeriesRanking.supportsShardValues(readers, filter) && !readers[0].hasFailedRows()
+        ? tryRankCheaply(query, filter, readers)
+        : null;
+  }
+
+  private static @Nullable PartialResult tryRankCheaply(
+      Query query, SeriesFilter filter, TableReader[] readers) {
+    RowOrder.Key measure = requireNonNull(findBoundedMeasure(query));
+    QueryExecutor executor =
+        new QueryExecutor(query, filter, new Rows(query, WorkLimits.NONE), WorkLimits.NONE);
+    return executor.tryRankByBounds(readers, measure, MAX_CHEAP_RANKING_COST)
+        ? new PartialResult(executor.rows)
+        : null;
   }
 
   private void readShards(TableReader[] readers) {
@@ -293,54 +313,91 @@ final class QueryExecutor {
 
   /** Reads the first rows by a measure, where each row is a series. */
   private void rankSeries(TableReader[] readers, RowOrder.Key measure) {
-    // A partition drops series only after they are selected.
-    long limit = query.partition().isWhole() ? query.limit() : Long.MAX_VALUE;
-    SeriesPruner pruner =
-        new SeriesPruner(filter, measure.column().index(), measure.descending(), limit);
-    if (measure.descending() && readers.length > 0) {
-      rankByLeaders(readers, measure, pruner);
-    } else {
-      for (int i = 0; i < readers.length; i++) {
-        TableReader reader = readers[i];
-        addCandidateRows(
-            reader, () -> pruner.findCandidates(reader, getThreshold(measure)), IntSet.of());
-        dropReader(readers, i);
+    try {
+      if (measure.descending() && tryRankByBounds(readers, measure, Long.MAX_VALUE)) {
+        return;
       }
+    } catch (RequestException e) {
+      if (!isMemoryRefusal(e)) {
+        throw e;
+      }
+      // A search of one shard at a time needs less memory.
+      rows.retainRows(0, _ -> false);
+      cutoffRow = -1;
+      memory.releaseBuffers();
+    }
+    SeriesPruner pruner = createPruner(measure);
+    for (int i = 0; i < readers.length; i++) {
+      TableReader reader = readers[i];
+      addCandidateRows(
+          reader, () -> pruner.findCandidates(reader, getThreshold(measure)), IntSet.of());
+      dropReader(readers, i);
     }
   }
 
+  private SeriesPruner createPruner(RowOrder.Key measure) {
+    // A partition drops series only after they are selected.
+    long limit = query.partition().isWhole() ? query.limit() : Long.MAX_VALUE;
+    return new SeriesPruner(filter, measure.column().index(), measure.descending(), limit);
+  }
+
   /**
-   * The leaders of the shards with the highest bounds set the cutoff; a shard's other series are
-   * read only if their bound reaches it. The first pass over the leaders guesses a threshold from
-   * the shards' bounds, and the second is needed only if that was too high.
+   * Adds the first rows by a descending measure, or returns false instead of exceeding {@code
+   * maxCost}. The leaders of the rankings with the highest bounds set the cutoff; the other series
+   * of a ranking are read only if their bound reaches it. The first pass over the leaders guesses a
+   * threshold from the rankings' bounds, and the second is needed only if that was too high.
    */
-  private void rankByLeaders(TableReader[] readers, RowOrder.Key measure, SeriesPruner pruner) {
-    LeaderSelector selector =
-        new LeaderSelector(readers[0], filter, measure.column().index(), pruner);
-    RankedShard[] shards = new RankedShard[readers.length];
-    Arrays.setAll(shards, i -> new RankedShard(readers[i], selector));
-    Arrays.sort(shards, (left, right) -> Long.compare(right.maxBound(), left.maxBound()));
+  private boolean tryRankByBounds(TableReader[] readers, RowOrder.Key measure, long maxCost) {
+    if (readers.length == 0) {
+      return true;
+    }
+    RankingContext context =
+        new RankingContext(readers[0], filter, measure.column().index(), maxCost);
+    SeriesRanking[] rankings = SeriesRanking.createAll(readers, context);
     long guess =
-        query.limit() < shards.length ? shards[(int) query.limit()].maxBound() / 2 : Long.MIN_VALUE;
+        query.limit() < rankings.length
+            ? rankings[(int) query.limit()].findMaxBound() / 2
+            : Long.MIN_VALUE;
     for (long minThreshold : new long[] {guess, Long.MIN_VALUE}) {
-      for (RankedShard shard : shards) {
-        int[] leaders = shard.takeLeaders(Math.max(minThreshold, getThreshold(measure)));
-        if (!tryExamineSeries(leaders.length)) {
-          return;
+      for (SeriesRanking ranking : rankings) {
+        if (ranking.tryListLeaders(Math.max(minThreshold, getThreshold(measure)))) {
+          addRankedRows(
+              ranking,
+              () ->
+                  ranking.takeLeaders(
+                      Math.max(minThreshold, getThreshold(measure)), query.limit()));
         }
-        addCompleteRows(
-            shard.reader(), pruner.pruneSeries(shard.reader(), leaders, getThreshold(measure)));
-        memory.releaseBuffers();
       }
     }
-    for (RankedShard shard : shards) {
+    SeriesPruner pruner = null;
+    for (SeriesRanking ranking : rankings) {
       long threshold = getThreshold(measure);
-      if (shard.mayHaveOtherCandidates(threshold)
-          && tryExamineSeries(shard.reader().estimateSeriesCount())) {
+      TableReader reader = ranking.reader();
+      if (ranking.tryListCandidates(threshold)) {
+        addRankedRows(ranking, () -> ranking.takeCandidates(getThreshold(measure), query.limit()));
+      } else if (context.tryChargeSeries(reader.estimateSeriesCount())) {
+        SeriesPruner search = pruner == null ? createPruner(measure) : pruner;
+        pruner = search;
         addCandidateRows(
-            shard.reader(), () -> shard.findCandidates(threshold), shard.getTakenSeries());
+            reader, () -> search.findCandidates(reader, threshold), ranking.getTakenSeries());
+      }
+      ranking.clearTerms();
+    }
+    return !context.isExhausted();
+  }
+
+  /** Adds the rows of {@code batches} up to the first null, and raises the cutoff after each. */
+  private void addRankedRows(SeriesRanking ranking, Supplier<int @Nullable []> batches) {
+    for (int[] series = batches.get(); series != null; series = batches.get()) {
+      int oldRowCount = rows.size();
+      addCompleteRows(ranking.reader(), series);
+      if (rows.size() > oldRowCount
+          && rows.size() >= query.limit()
+          && query.limit() <= MAX_CHEAP_RANKING_LIMIT) {
+        applyLimit();
       }
     }
+    memory.releaseBuffers();
   }
 
   /**

@@ -5,7 +5,6 @@ import static io.snaproll.rollup.segment.Block.SLOT_COUNT;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -20,7 +19,7 @@ import java.util.PriorityQueue;
  * <p>Node 1 of a tree bounds the total of any slots, and nodes 2n and 2n + 1 that of slots within
  * either half of those of node n. A node has 16 bits.
  */
-final class PageSummary {
+record PageSummary(long[] maxima, long[] floors, long[] leaders) {
   static final int LEADER_COUNT = 16;
 
   private static final int TREE_LENGTH = 2 * SLOT_COUNT;
@@ -32,12 +31,14 @@ final class PageSummary {
   static final int LEADERS_FIELD = 2 * FLOORS_FIELD;
   static final int SIZE_BYTES = LEADERS_FIELD + LEADER_COUNT * Long.BYTES;
 
-  private PageSummary() {}
-
   /** Returns the bound that the tree at {@code offset} has for the slots of {@code slotMask}. */
   static long readBound(SegmentFile file, long offset, int slotMask) {
     long[] tree = new long[slotMask == SegmentPage.ALL_SLOTS ? 1 : TREE_WORD_COUNT];
     file.copyWords(offset, tree, tree.length);
+    return computeBound(tree, slotMask);
+  }
+
+  static long computeBound(long[] tree, int slotMask) {
     return computeBound(tree, 1, SLOT_COUNT, Integer.toUnsignedLong(slotMask));
   }
 
@@ -112,19 +113,23 @@ final class PageSummary {
     }
 
     /** The next call must be {@link #clear}. */
-    void writeSummary(SegmentOutput output) throws IOException {
-      long[] floors = nodes.clone();
-      List<Leader> ascending = new ArrayList<>();
+    PageSummary buildSummary() {
+      long[] floors = encodeTree(nodes);
+      long[] descending = new long[LEADER_COUNT];
       while (!leaders.isEmpty()) {
-        ascending.add(removeLowestLeader());
+        Leader leader = removeLowestLeader();
+        descending[leaders.size()] = RoundedBounds.createLeader(leader.blockIndex, leader.bound);
       }
-      writeTree(nodes, output);
-      writeTree(floors, output);
-      for (Leader leader : ascending.reversed()) {
-        output.writeLong(RoundedBounds.createLeader(leader.blockIndex, leader.bound));
-      }
-      for (int i = ascending.size(); i < LEADER_COUNT; i++) {
-        output.writeLong(0);
+      return new PageSummary(encodeTree(nodes), floors, descending);
+    }
+
+    /** The next call must be {@link #clear}. */
+    void writeSummary(SegmentOutput output) throws IOException {
+      PageSummary summary = buildSummary();
+      for (long[] words : List.of(summary.maxima, summary.floors, summary.leaders)) {
+        for (long word : words) {
+          output.writeLong(word);
+        }
       }
     }
 
@@ -161,14 +166,13 @@ final class PageSummary {
       nodeSums[0] = 0;
     }
 
-    private static void writeTree(long[] bounds, SegmentOutput output) throws IOException {
-      for (int first = 0; first < TREE_LENGTH; first += NODES_PER_WORD) {
-        long word = 0;
-        for (int i = 0; i < NODES_PER_WORD; i++) {
-          word |= RoundedBounds.encodeBound(bounds[first + i]) << (i * Short.SIZE);
-        }
-        output.writeLong(word);
+    private static long[] encodeTree(long[] bounds) {
+      long[] words = new long[TREE_WORD_COUNT];
+      for (int node = 0; node < TREE_LENGTH; node++) {
+        words[node / NODES_PER_WORD] |=
+            RoundedBounds.encodeBound(bounds[node]) << (node * Short.SIZE);
       }
+      return words;
     }
   }
 }

@@ -26,29 +26,20 @@ public record PageTerms(SegmentPage page, int slotMask, int accumulatorIndex, in
   }
 
   @Override
-  public void passTermsAbove(long cutoff, SegmentPage.TotalConsumer consumer) {
-    if (cutoff < findFloor()) {
-      page.sumBlocks(slotMask, accumulatorIndex, unitTag, cutoff + 1, consumer);
-    } else if (page.hasSummaries()) {
+  public void passLeaders(long cutoff, SegmentPage.TotalConsumer consumer) {
+    if (page.hasSummaries()) {
       for (int partition = findFirstPartition(); partition < findEndPartition(); partition++) {
-        passLeaders(partition, cutoff, consumer);
+        long offset = page.getSummaryOffset(partition, accumulatorIndex);
+        long[] leaders = new long[PageSummary.LEADER_COUNT];
+        page.file().copyWords(offset + PageSummary.LEADERS_FIELD, leaders, leaders.length);
+        page.sumLeaders(leaders, slotMask, accumulatorIndex, cutoff, consumer);
       }
     }
   }
 
-  private void passLeaders(int partition, long cutoff, SegmentPage.TotalConsumer consumer) {
-    long offset = page.getSummaryOffset(partition, accumulatorIndex) + PageSummary.LEADERS_FIELD;
-    for (int i = 0; i < PageSummary.LEADER_COUNT; i++, offset += Long.BYTES) {
-      long leader = page.file().getLong(offset);
-      if (RoundedBounds.getLeaderBound(leader) <= cutoff) {
-        return;
-      }
-      int blockIndex = RoundedBounds.getLeaderIndex(leader);
-      long total = page.sumBlock(blockIndex, slotMask, accumulatorIndex);
-      if (total > cutoff) {
-        consumer.accept(page.getSeriesIndex(blockIndex), total);
-      }
-    }
+  @Override
+  public void scanTerms(long cutoff, SegmentPage.TotalConsumer consumer) {
+    page.sumBlocks(0, page.blockCount(), slotMask, accumulatorIndex, unitTag, cutoff, consumer);
   }
 
   private long readBound(int field) {

@@ -1,19 +1,34 @@
 package io.snaproll.rollup.segment;
 
 /**
- * One term of each series' total in a ranking: that of a page of a segment, or of an overlay. The
- * few <em>leaders</em> are cheap to read, and the other series take a scan. One thread owns it.
+ * One term of each series' total in a ranking: that of one page, in a segment or on the heap. The
+ * few <em>leaders</em> are cheap to read, and the other series take a scan. A passed term may be
+ * too high, and its series may fail the ranking's filter. One thread owns it.
  */
 public interface RankedTerms {
+  /** The cutoff at which a scan passes every series that has a cell, whatever its term. */
+  long NO_CUTOFF = Long.MIN_VALUE;
+
+  /** The blocks of one shard value in a page have leaders only if there are more than this. */
+  int MAX_BLOCK_COUNT_WITHOUT_LEADERS = 48;
+
   /** Returns a value, at least 0, that no term exceeds. */
   long findMaxBound();
 
-  /** Returns a value, at least 0, that only the terms of leaders exceed. */
+  /** Returns a constant value, at least 0, that only the terms of leaders exceed. */
   long findFloor();
 
-  /** Estimates the blocks or series that a scan examines. */
+  /** Estimates the blocks that a scan examines. */
   int estimateScanCost();
 
-  /** Passes each term above {@code cutoff}, which is at least 0. Below the floor it scans. */
-  void passTermsAbove(long cutoff, SegmentPage.TotalConsumer consumer);
+  /** Estimates, in scanned blocks, what the first read of a bound or of the leaders costs. */
+  default long estimateSummaryCost() {
+    return 0;
+  }
+
+  /** Passes each leader whose term is above {@code cutoff}, which is at least 0, once. */
+  void passLeaders(long cutoff, SegmentPage.TotalConsumer consumer);
+
+  /** Passes each series whose term is above {@code cutoff}, once. */
+  void scanTerms(long cutoff, SegmentPage.TotalConsumer consumer);
 }

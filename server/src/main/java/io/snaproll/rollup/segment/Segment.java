@@ -22,6 +22,9 @@ public final class Segment {
   private final SegmentFile file;
   private final TableDirectory tables;
 
+  /** Stands for this segment in a cache, without keeping its mapping reachable. */
+  final Object cacheKey = new Object();
+
   private Segment(SegmentReference reference, SegmentFile file, SegmentFooter footer) {
     this.reference = reference;
     this.file = file;

@@ -158,22 +158,29 @@ public final class SegmentPage {
   }
 
   /**
-   * Passes the totals of one accumulator over {@code selectedSlots} that are at least {@code
-   * minTotal}, of the blocks with a {@code unitTag} as in {@link PageTerms}. It may omit zeros.
+   * Passes the totals of one accumulator over {@code selectedSlots} that exceed {@code cutoff}, of
+   * the blocks from {@code fromBlock} up to {@code toBlock} that have a {@code unitTag} as in
+   * {@link PageTerms}. It may omit a block without a selected cell.
    */
   public void sumBlocks(
-      int selectedSlots, int accumulatorIndex, int unitTag, long minTotal, TotalConsumer consumer) {
-    long[] entries = new long[DIRECTORY_ENTRY_LENGTH * Math.min(blockCount, DIRECTORY_BATCH_SIZE)];
-    for (int first = 0; first < blockCount; first += DIRECTORY_BATCH_SIZE) {
-      int length = DIRECTORY_ENTRY_LENGTH * Math.min(blockCount - first, DIRECTORY_BATCH_SIZE);
+      int fromBlock,
+      int toBlock,
+      int selectedSlots,
+      int accumulatorIndex,
+      int unitTag,
+      long cutoff,
+      TotalConsumer consumer) {
+    long[] entries =
+        new long[DIRECTORY_ENTRY_LENGTH * Math.min(toBlock - fromBlock, DIRECTORY_BATCH_SIZE)];
+    for (int first = fromBlock; first < toBlock; first += DIRECTORY_BATCH_SIZE) {
+      int length = DIRECTORY_ENTRY_LENGTH * Math.min(toBlock - first, DIRECTORY_BATCH_SIZE);
       file.copyWords(getDirectoryOffset(first), entries, length);
       for (int i = 0; i < length; i += DIRECTORY_ENTRY_LENGTH) {
         int slotMask = (int) (entries[i] >>> Integer.SIZE);
         long location = entries[i + 1];
-        if ((unitTag == PageTerms.ALL_UNITS || unitTag == location >>> UNIT_TAG_SHIFT)
-            && (age > 0 || (slotMask & selectedSlots) != 0)) {
+        if (matchesUnitTag(location, unitTag) && (age > 0 || (slotMask & selectedSlots) != 0)) {
           long total = sumBlock(location, slotMask, selectedSlots, accumulatorIndex);
-          if (total >= minTotal) {
+          if (total > cutoff) {
             consumer.accept((int) entries[i], total);
           }
         }
@@ -216,9 +223,59 @@ public final class SegmentPage {
         + ((long) partition * width + accumulatorIndex) * PageSummary.SIZE_BYTES;
   }
 
-  long sumBlock(int blockIndex, int selectedSlots, int accumulatorIndex) {
-    return sumBlock(
-        getLocation(blockIndex), getSlotMask(blockIndex), selectedSlots, accumulatorIndex);
+  int width() {
+    return width;
+  }
+
+  long age() {
+    return age;
+  }
+
+  /** Returns the index of the first block whose series is at least {@code seriesIndex}. */
+  int findFirstBlock(int seriesIndex) {
+    int low = Math.max(0, seriesIndex - (seriesCount - blockCount));
+    int high = Math.min(blockCount, seriesIndex);
+    long overshoot = 0;
+    for (int probeCount = 0; low < high; probeCount++) {
+      long distance = seriesIndex - (entryIndex < 0 ? -1L : (int) directoryEntry[0]);
+      long estimate = entryIndex + (distance + overshoot) * blockCount / seriesCount;
+      int probe =
+          probeCount < MAX_INTERPOLATION_COUNT
+              ? Math.clamp(estimate, low, high - 1)
+              : (low + high) >>> 1;
+      // Adjacent blocks are at least one series apart.
+      int remainder = seriesIndex - getSeriesIndex(probe);
+      low = Math.max(low, remainder > 0 ? probe + 1 : probe + remainder);
+      high = (int) Math.min(high, (long) probe + Math.max(0, remainder));
+      overshoot = Integer.signum(remainder) * ((1L << probeCount) - 1) * seriesCount / blockCount;
+    }
+    return low;
+  }
+
+  boolean hasUnitTag(int blockIndex, int unitTag) {
+    return matchesUnitTag(getLocation(blockIndex), unitTag);
+  }
+
+  /** Like {@link #sumBlocks}, for the {@code leaders} of a {@link PageSummary}. */
+  void sumLeaders(
+      long[] leaders,
+      int selectedSlots,
+      int accumulatorIndex,
+      long cutoff,
+      TotalConsumer consumer) {
+    for (int i = 0; i < leaders.length && RoundedBounds.getLeaderBound(leaders[i]) > cutoff; i++) {
+      int blockIndex = RoundedBounds.getLeaderIndex(leaders[i]);
+      long total =
+          sumBlock(
+              getLocation(blockIndex), getSlotMask(blockIndex), selectedSlots, accumulatorIndex);
+      if (total > cutoff) {
+        consumer.accept(getSeriesIndex(blockIndex), total);
+      }
+    }
+  }
+
+  private static boolean matchesUnitTag(long location, int unitTag) {
+    return unitTag == PageTerms.ALL_UNITS || unitTag == location >>> UNIT_TAG_SHIFT;
   }
 
   private long sumBlock(long location, int slotMask, int selectedSlots, int accumulatorIndex) {
@@ -336,7 +393,7 @@ public final class SegmentPage {
     return directoryEntry;
   }
 
-  private long getDirectoryOffset(int blockIndex) {
+  long getDirectoryOffset(int blockIndex) {
     return pageEntry[DIRECTORY_OFFSET_FIELD] + (long) blockIndex * DIRECTORY_ENTRY_BYTES;
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.snaproll.query.RollupFixture;
 import io.snaproll.query.execute.PointQuery;
 import io.snaproll.query.plan.Query;
-import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -24,7 +23,6 @@ class EvictedRankingTest {
 
   /** A {@link PointQuery} examines at most 1,024 series; without one, all 20,000 are scanned. */
   @Test
-  @ExpectedFailure("the point query over segments")
   void topProductsOfALargeSellerExamineFewSeriesOfASegment(@TempDir Path directory)
       throws IOException {
     RollupFixture rollups = new RollupFixture(DDL, 1);

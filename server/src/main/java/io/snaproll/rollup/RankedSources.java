@@ -1,0 +1,139 @@
+package io.snaproll.rollup;
+
+import static com.google.common.math.LongMath.saturatedAdd;
+
+import io.snaproll.change.DimensionValue;
+import io.snaproll.rollup.PageSlices.Slice;
+import io.snaproll.rollup.segment.PageTerms;
+import io.snaproll.rollup.segment.RangeTerms;
+import io.snaproll.rollup.segment.RankedTerms;
+import io.snaproll.rollup.segment.SegmentTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link RankedTerms} that add up to the totals of a {@link SeriesRanking}: one <em>source</em>
+ * for each selected page of each part of a table. Only this class tells the heap from segments. One
+ * thread owns it.
+ */
+final class RankedSources {
+  private final List<RankedTerms> sources = new ArrayList<>(4);
+
+  /** By source, its part as in {@link SeriesResolver}. */
+  private final IntArrayList parts = new IntArrayList(4);
+
+  private final TableReader reader;
+  private final RankingContext context;
+
+  /** Null for all series of the table. */
+  private final @Nullable DimensionValue shardValue;
+
+  RankedSources(TableReader reader, RankingContext context, @Nullable DimensionValue shardValue) {
+    this.reader = reader;
+    this.context = context;
+    this.shardValue = shardValue;
+    int layerCount = 0;
+    if (reader instanceof LayeredReader layered) {
+      for (SegmentTable table : layered.base().layers()) {
+        addLayer(layered, table, layerCount++);
+      }
+    }
+    addHeap(reader.getHeapReader(), layerCount);
+  }
+
+  int size() {
+    return sources.size();
+  }
+
+  RankedTerms getSource(int index) {
+    return sources.get(index);
+  }
+
+  int getPart(int index) {
+    return parts.getInt(index);
+  }
+
+  /** Returns a total that no matching series exceeds. */
+  long findMaxBound() {
+    long bound = 0;
+    for (RankedTerms source : sources) {
+      bound = saturatedAdd(bound, source.findMaxBound());
+    }
+    return bound;
+  }
+
+  /** Returns the cost of scans above which {@link CoarseColumns} would be faster. */
+  long computeMaxScanCost() {
+    if (shardValue != null
+        || (reader instanceof LayeredReader layered
+            && !LayeredTotals.mayHaveColumns(layered.base()))) {
+      return Long.MAX_VALUE;
+    }
+    long cost = 0;
+    for (RankedTerms source : sources) {
+      // The columns of a base leave its overlay to a scan.
+      boolean isOverlay = source instanceof HeapTerms && !reader.isOnHeap();
+      cost += source.estimateScanCost() / (isOverlay ? 1 : 4);
+    }
+    return cost;
+  }
+
+  SeriesResolver createResolver() {
+    return switch (reader) {
+      case HeapReader heap -> new SeriesResolver.OfHeap(heap, context.filter);
+      case LayeredReader layered ->
+          shardValue == null
+              ? new SeriesResolver.OfLayers(layered, context.filter)
+              : new KeyResolver(layered, context);
+    };
+  }
+
+  private void addLayer(LayeredReader layered, SegmentTable table, int layer) {
+    int fromSeries = SegmentTable.ABSENT;
+    int toSeries = SegmentTable.ABSENT;
+    for (LayeredSlice slice : layered.getSlices(false)) {
+      for (LayeredSlice.Part part : slice.parts()) {
+        if (part.layer() != layer) {
+          continue;
+        }
+        if (shardValue != null && fromSeries == SegmentTable.ABSENT) {
+          byte[] prefix = StoredKeys.encodePrefix(shardValue);
+          fromSeries = table.findPrefixBound(prefix, false);
+          toSeries = table.findPrefixBound(prefix, true);
+        }
+        PageTerms terms =
+            new PageTerms(part.page(), slice.slotMask(), context.accumulatorIndex, context.unitTag);
+        if (shardValue == null) {
+          addSource(terms, layer);
+        } else if (fromSeries < toSeries) {
+          addSource(new RangeTerms(table, terms, fromSeries, toSeries), layer);
+        }
+      }
+    }
+  }
+
+  private void addHeap(HeapReader heap, int part) {
+    if (shardValue == null) {
+      for (Slice slice : heap.slices()) {
+        addSource(HeapTerms.createForShard(heap, context, slice), part);
+      }
+      return;
+    }
+    int[] series = ShardValueIndex.listUnindexedSeries(heap.layout(), heap.catalog(), shardValue);
+    for (int i = 0; i < heap.slices().size() && series.length > 0; i++) {
+      addSource(
+          HeapTerms.createForShardValue(heap, context, heap.slices().get(i), shardValue, series),
+          part);
+    }
+  }
+
+  private void addSource(RankedTerms source, int part) {
+    if (source.estimateScanCost() > 0
+        && context.tryChargeBlocks(1 + source.estimateSummaryCost())) {
+      sources.add(source);
+      parts.add(part);
+    }
+  }
+}

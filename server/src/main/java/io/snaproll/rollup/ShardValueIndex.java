@@ -1,0 +1,170 @@
+package io.snaproll.rollup;
+
+import static io.snaproll.rollup.segment.RankedTerms.MAX_BLOCK_COUNT_WITHOUT_LEADERS;
+
+import io.snaproll.change.DimensionValue;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For each shard value with many series, those that have an entry in one {@link Page}, and their
+ * own {@link SeriesBounds}. A ranking within the value therefore depends neither on its series in
+ * other pages nor on the shard's other values. A value is missing as long as the page has only its
+ * first {@link #MAX_UNINDEXED_COUNT} series. Any thread may read it while the writer modifies it.
+ */
+final class ShardValueIndex {
+  private static final int MAX_UNINDEXED_COUNT = MAX_BLOCK_COUNT_WITHOUT_LEADERS;
+  private static final int OBJECT_BYTES = 24;
+  private static final int VALUE_BYTES = 160;
+
+  /** The series of one value, in the order of their entries' creation. */
+  static final class ValueSeries {
+    private volatile int[] series = IntArrays.EMPTY_ARRAY;
+    private volatile int count;
+
+    /** Null until there are more than {@code MAX_UNINDEXED_COUNT} series. */
+    private volatile @Nullable SeriesBounds bounds;
+
+    /** The first snapshot for which {@code bounds} hold. */
+    private volatile long boundedSnapshotId = Long.MAX_VALUE;
+
+    @Nullable SeriesBounds findBounds(long snapshotId) {
+      return snapshotId >= boundedSnapshotId ? bounds : null;
+    }
+
+    int countSeries(long snapshotId) {
+      return snapshotId >= boundedSnapshotId ? count : Math.min(count, MAX_UNINDEXED_COUNT);
+    }
+
+    /** The result may have series that are newer than the snapshot. */
+    int[] listSeries(long snapshotId) {
+      int length = countSeries(snapshotId);
+      return Arrays.copyOf(series, length);
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
+    private void addSeries(int seriesIndex) {
+      series = IntArrays.grow(series, count + 1);
+      series[count] = seriesIndex;
+      count++;
+    }
+  }
+
+  /** Null while it would be empty. */
+  private volatile @Nullable Map<DimensionValue, ValueSeries> seriesByValue;
+
+  /** Returns null if the page has at most the series of {@link #listUnindexedSeries}. */
+  @Nullable ValueSeries findSeries(DimensionValue shardValue) {
+    Map<DimensionValue, ValueSeries> map = seriesByValue;
+    return map == null ? null : map.get(shardValue);
+  }
+
+  static int[] listUnindexedSeries(
+      TableLayout layout, SeriesCatalog catalog, DimensionValue shardValue) {
+    return catalog.findFirstSeries(
+        layout.view().shardDimensionIndex(), shardValue, MAX_UNINDEXED_COUNT);
+  }
+
+  /** Must be called for each new entry of {@code page}, once it has its block. Writer only. */
+  void addEntry(Table table, Page page, int seriesIndex, long snapshotId) {
+    if (!table.layout().ranksWithinShardValues()) {
+      return;
+    }
+    SeriesCatalog catalog = table.dictionary().catalog();
+    DimensionValue shardValue = getShardValue(table, seriesIndex);
+    ValueSeries value = findSeries(shardValue);
+    if (value == null) {
+      if (!catalog.hasPredecessors(seriesIndex, MAX_UNINDEXED_COUNT)) {
+        return;
+      }
+      value = new ValueSeries();
+      for (int index : listUnindexedSeries(table.layout(), catalog, shardValue)) {
+        if (page.findEntry(index) != Page.ABSENT) {
+          value.addSeries(index);
+        }
+      }
+      putSeries(shardValue, value);
+    }
+    value.addSeries(seriesIndex);
+    SeriesBounds bounds = value.bounds;
+    if (bounds != null) {
+      bounds.raiseBounds(table.dictionary().getPartition(seriesIndex), seriesIndex, page);
+    } else if (value.count > MAX_UNINDEXED_COUNT) {
+      bounds = new SeriesBounds(table.layout().accumulatorCount());
+      for (int index : Arrays.copyOf(value.series, value.count)) {
+        bounds.raiseBounds(table.dictionary().getPartition(index), index, page);
+      }
+      value.bounds = bounds;
+      value.boundedSnapshotId = snapshotId;
+    }
+  }
+
+  /** Must be called when {@link SeriesBounds#recordChange} returns true. Writer only. */
+  void raiseBounds(Table table, Page page, int seriesIndex) {
+    ValueSeries value =
+        seriesByValue == null ? null : findSeries(getShardValue(table, seriesIndex));
+    SeriesBounds bounds = value == null ? null : value.bounds;
+    if (bounds != null) {
+      bounds.raiseBounds(table.dictionary().getPartition(seriesIndex), seriesIndex, page);
+    }
+  }
+
+  /**
+   * Returns a copy without the series that are mapped to {@link Page#ABSENT}. {@code mapping} keeps
+   * the order of the others. Writer only.
+   */
+  ShardValueIndex renumberSeries(IntUnaryOperator mapping) {
+    ShardValueIndex result = new ShardValueIndex();
+    getSeriesByValue()
+        .forEach(
+            (shardValue, value) -> {
+              ValueSeries copy = new ValueSeries();
+              Arrays.stream(value.series, 0, value.count)
+                  .map(mapping)
+                  .filter(index -> index != Page.ABSENT)
+                  .forEach(copy::addSeries);
+              SeriesBounds bounds = value.bounds;
+              copy.bounds = bounds == null ? null : bounds.renumberSeries(mapping);
+              copy.boundedSnapshotId = value.boundedSnapshotId;
+              if (copy.count > 0) {
+                result.putSeries(shardValue, copy);
+              }
+            });
+    return result;
+  }
+
+  long estimateSizeBytes() {
+    long sizeBytes = OBJECT_BYTES;
+    for (ValueSeries value : getSeriesByValue().values()) {
+      SeriesBounds bounds = value.bounds;
+      sizeBytes += VALUE_BYTES + (long) value.series.length * Integer.BYTES;
+      sizeBytes += bounds == null ? 0 : bounds.estimateSizeBytes();
+    }
+    return sizeBytes;
+  }
+
+  private Map<DimensionValue, ValueSeries> getSeriesByValue() {
+    Map<DimensionValue, ValueSeries> map = seriesByValue;
+    return map == null ? Map.of() : map;
+  }
+
+  private void putSeries(DimensionValue shardValue, ValueSeries value) {
+    Map<DimensionValue, ValueSeries> map = seriesByValue;
+    if (map == null) {
+      map = new ConcurrentHashMap<>(2);
+      seriesByValue = map;
+    }
+    map.put(shardValue, value);
+  }
+
+  private static DimensionValue getShardValue(Table table, int seriesIndex) {
+    return table
+        .dictionary()
+        .catalog()
+        .getValue(table.layout().view().shardDimensionIndex(), seriesIndex);
+  }
+}
