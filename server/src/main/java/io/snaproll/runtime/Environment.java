@@ -68,6 +68,14 @@ public interface Environment {
     return createBackgroundExecutor(name, threadCount);
   }
 
+  /** Returns the processors, possibly a fraction of one, that all scans together may use now. */
+  default double getScanCoreCount() {
+    return Double.POSITIVE_INFINITY;
+  }
+
+  /** Charges the scans' budget for processor time on a thread that does not pause for it. */
+  default void chargeScanCpuTime(long cpuMillis) {}
+
   /** Submits {@code task} to {@code executor} after {@code delayMillis}. */
   void schedule(long delayMillis, Executor executor, Runnable task);
 

@@ -11,23 +11,38 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Divides some threads among the owners of requests by start-time fair queuing: the next task is
  * that of the owner who has recently used them least. An owner may run, and queue, only as many
- * tasks as it leaves threads, and queue slots, to others. Thread-safe.
+ * tasks as it leaves threads, and queue slots, to others.
+ *
+ * <p>A <em>load limit</em> bounds both the running tasks and the processors that they use, and may
+ * be less than one. Only an owner whose recent tasks were cheap may start a task beyond it. After a
+ * task that has used more than its part, its thread stays unused for a while. Thread-safe.
  */
 public final class FairExecutor {
   private static final int MAX_QUEUED_COUNT = 4_096;
   private static final int MAX_IDLE_OWNER_COUNT = 4_096;
+
+  /**
+   * A task of this processor time costs no more than a query on an event loop, and is not limited.
+   */
+  public static final long UNLIMITED_CPU_MILLIS = 1;
+
+  private static final double MAX_CHEAP_CPU_MILLIS = 4;
+  private static final double LAST_TASK_WEIGHT = 0.25;
+  private static final long MAX_PAUSE_MILLIS = 500;
 
   private static final class Owner {
     final String name;
     final Queue<Runnable> tasks = new ArrayDeque<>(2);
     int runningCount;
     double virtualMillis;
+    double meanCpuMillis;
 
     Owner(String name) {
       this.name = name;
@@ -37,6 +52,7 @@ public final class FairExecutor {
   private final Environment environment;
   private final Executor threads;
   private final int threadCount;
+  private final DoubleSupplier loadLimit;
   private final Map<String, Owner> activeOwners = new LinkedHashMap<>();
   private final SequencedMap<String, Owner> idleOwners = new LinkedHashMap<>();
 
@@ -45,9 +61,17 @@ public final class FairExecutor {
 
   private int queuedCount;
   private int runningCount;
+  private volatile boolean idle = true;
 
   /** {@code threads} can run {@code threadCount} tasks at once, and has no other user. */
   public FairExecutor(Environment environment, Executor threads, int threadCount) {
+    this(environment, threads, threadCount, () -> threadCount);
+  }
+
+  /** {@code loadLimit} is positive, and is called under this executor's lock. */
+  public FairExecutor(
+      Environment environment, Executor threads, int threadCount, DoubleSupplier loadLimit) {
+    this.loadLimit = loadLimit;
     this.environment = environment;
     this.threads = threads;
     this.threadCount = threadCount;
@@ -76,6 +100,11 @@ public final class FairExecutor {
     return new RequestException(ErrorCode.OVERLOADED, "too many expensive requests are queued");
   }
 
+  /** Returns whether no task is running or queued. */
+  public boolean isIdle() {
+    return idle;
+  }
+
   private synchronized boolean tryEnqueue(String name, Runnable task) {
     Owner owner = activeOwners.get(name);
     if ((owner == null ? 0 : owner.tasks.size()) >= MAX_QUEUED_COUNT - queuedCount) {
@@ -85,6 +114,7 @@ public final class FairExecutor {
       owner = Objects.requireNonNullElseGet(idleOwners.remove(name), () -> new Owner(name));
       owner.virtualMillis = Math.max(owner.virtualMillis, virtualMillis);
       activeOwners.put(name, owner);
+      idle = false;
     }
     owner.tasks.add(task);
     queuedCount++;
@@ -116,16 +146,37 @@ public final class FairExecutor {
     owner.runningCount++;
     return () -> {
       long startMillis = environment.monotonicMillis();
+      long startCpuMillis = environment.threadCpuMillis();
       task.run();
-      finishTask(owner, Math.max(1, environment.monotonicMillis() - startMillis));
-      startTasks();
+      long cpuMillis = environment.threadCpuMillis() - startCpuMillis;
+      long durationMillis = environment.monotonicMillis() - startMillis;
+      long pauseMillis = computePauseMillis(durationMillis, cpuMillis);
+      Runnable finish =
+          () -> {
+            finishTask(owner, Math.max(1, durationMillis), cpuMillis);
+            startTasks();
+          };
+      if (pauseMillis > 0) {
+        environment.schedule(pauseMillis, threads, finish);
+      } else {
+        finish.run();
+      }
     };
   }
 
+  /** A task that pauses counts as running, so all threads together work at the load limit. */
+  private synchronized long computePauseMillis(long durationMillis, long cpuMillis) {
+    double minDurationMillis =
+        (double) (cpuMillis - UNLIMITED_CPU_MILLIS) * runningCount / loadLimit.getAsDouble();
+    return Math.min(Math.round(minDurationMillis) - durationMillis, MAX_PAUSE_MILLIS);
+  }
+
   private @Nullable Owner findNextOwner() {
+    boolean isBelowLimit = runningCount < loadLimit.getAsDouble();
     Owner next = null;
     for (Owner owner : activeOwners.values()) {
       if (!owner.tasks.isEmpty()
+          && (isBelowLimit || owner.meanCpuMillis <= MAX_CHEAP_CPU_MILLIS)
           && owner.runningCount < threadCount - runningCount
           && (next == null || owner.virtualMillis < next.virtualMillis)) {
         next = owner;
@@ -134,10 +185,11 @@ public final class FairExecutor {
     return next;
   }
 
-  private synchronized void finishTask(Owner owner, long durationMillis) {
+  private synchronized void finishTask(Owner owner, long durationMillis, long cpuMillis) {
     runningCount--;
     owner.runningCount--;
     owner.virtualMillis += (double) durationMillis;
+    owner.meanCpuMillis += LAST_TASK_WEIGHT * ((double) cpuMillis - owner.meanCpuMillis);
     virtualMillis += (double) durationMillis / activeOwners.size();
     deactivateIfIdle(owner);
   }
@@ -147,6 +199,7 @@ public final class FairExecutor {
       return;
     }
     activeOwners.remove(owner.name);
+    idle = activeOwners.isEmpty();
     idleOwners.put(owner.name, owner);
     if (idleOwners.size() > MAX_IDLE_OWNER_COUNT) {
       idleOwners.pollFirstEntry();

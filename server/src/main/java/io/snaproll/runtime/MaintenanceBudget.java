@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
  * target utilization, and at least a guaranteed rate. Unpaced, a pack and a checkpoint each take a
  * core for up to a second, which a busy node's queries then lack. The guarantee grows while
  * maintenance waits, so no backlog lasts, and returns to its minimum when maintenance is idle. See
- * journal/write-path-cost.md. Long scans share a second budget. Thread-safe.
+ * journal/write-path-cost.md. All scans share a second budget. Thread-safe.
  */
 final class MaintenanceBudget {
   private static final long GUARANTEE_DOUBLING_NANOS = SECONDS.toNanos(4);
@@ -27,10 +27,13 @@ final class MaintenanceBudget {
   record Policy(double target, double otherWeight, double minGuarantee, double maxGuarantee) {
     static final Policy MAINTENANCE = new Policy(0.7, 1, 0.04, 1);
 
-    /** Scans get all of an idle node. Their demand has no bound, so their guarantee is fixed. */
+    /**
+     * Scans get all of an idle node, and leave other threads room for bursts of half their time.
+     * Their demand has no bound, so their guarantee is fixed.
+     */
     static Policy createForScans(int processorCount) {
       double guarantee = Math.max(0.125, 0.5 / processorCount);
-      return new Policy(1, 2, guarantee, guarantee);
+      return new Policy(1, 1.5, guarantee, guarantee);
     }
   }
 
@@ -43,8 +46,10 @@ final class MaintenanceBudget {
   private long resumeNanos;
   private long sampleStartNanos;
   private long sampleStartCpuNanos;
-  private long sampleChargedNanos;
+  private long sampleStartChargedNanos;
   private long sampleDelayedNanos;
+  private volatile double coreCount;
+  private volatile long chargedNanos;
 
   MaintenanceBudget(
       Policy policy, int processorCount, LongSupplier clockNanos, LongSupplier processCpuNanos) {
@@ -56,19 +61,30 @@ final class MaintenanceBudget {
     this.processCpuNanos = processCpuNanos;
     sampleStartNanos = clockNanos.getAsLong();
     resumeNanos = sampleStartNanos;
+    coreCount = processorCount * spareUtilization;
+  }
+
+  /** Returns the processors that the budget had at its last charge. */
+  double getCoreCount() {
+    return coreCount;
+  }
+
+  /** Returns the sum of all charges. */
+  long getChargedNanos() {
+    return chargedNanos;
   }
 
   /** Charges {@code cpuNanos} that a thread has just used, and returns how long it must pause. */
   synchronized long chargeCpuTime(long cpuNanos) {
     long nowNanos = clockNanos.getAsLong();
-    sampleChargedNanos += cpuNanos;
+    chargedNanos += cpuNanos;
     if (nowNanos - sampleStartNanos >= SAMPLE_INTERVAL_NANOS) {
       finishSample(nowNanos);
     }
     if (nowNanos - cpuNanos - resumeNanos > IDLE_TIMEOUT_NANOS) {
       guaranteedUtilization = policy.minGuarantee();
     }
-    double coreCount = processorCount * Math.max(guaranteedUtilization, spareUtilization);
+    coreCount = processorCount * Math.max(guaranteedUtilization, spareUtilization);
     long startNanos = Math.max(resumeNanos, nowNanos - cpuNanos);
     resumeNanos = Math.min(startNanos + (long) (cpuNanos / coreCount), nowNanos + MAX_DELAY_NANOS);
     if (resumeNanos <= nowNanos) {
@@ -81,7 +97,7 @@ final class MaintenanceBudget {
   private void finishSample(long nowNanos) {
     double elapsedNanos = nowNanos - sampleStartNanos;
     long cpuNanos = processCpuNanos.getAsLong();
-    long otherCpuNanos = cpuNanos - sampleStartCpuNanos - sampleChargedNanos;
+    long otherCpuNanos = cpuNanos - sampleStartCpuNanos - (chargedNanos - sampleStartChargedNanos);
     spareUtilization =
         policy.target() - policy.otherWeight() * otherCpuNanos / elapsedNanos / processorCount;
     double doublingCount = (2 * sampleDelayedNanos - elapsedNanos) / GUARANTEE_DOUBLING_NANOS;
@@ -92,7 +108,7 @@ final class MaintenanceBudget {
             policy.maxGuarantee());
     sampleStartNanos = nowNanos;
     sampleStartCpuNanos = cpuNanos;
-    sampleChargedNanos = 0;
+    sampleStartChargedNanos = chargedNanos;
     sampleDelayedNanos = 0;
   }
 }

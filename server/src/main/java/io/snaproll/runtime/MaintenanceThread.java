@@ -3,6 +3,7 @@ package io.snaproll.runtime;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 
 /** The state of a thread that a {@link MaintenanceBudget} paces. Only that thread uses it. */
 final class MaintenanceThread {
@@ -19,15 +20,17 @@ final class MaintenanceThread {
     this.budget = budget;
   }
 
+  /** The processor time that {@code ignoredCpuNanos} counts is regarded as idle. */
   static MaintenanceBudget createProcessBudget(
-      MaintenanceBudget.Policy policy, int processorCount) {
+      MaintenanceBudget.Policy policy, int processorCount, LongSupplier ignoredCpuNanos) {
     return new MaintenanceBudget(
         policy,
         processorCount,
         System::nanoTime,
         () ->
             ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
-                .getProcessCpuTime());
+                    .getProcessCpuTime()
+                - ignoredCpuNanos.getAsLong());
   }
 
   static void attachBudget(MaintenanceBudget budget) {

@@ -26,11 +26,15 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
   private final Consumer<Throwable> failureHandler;
   private final ScheduledExecutorService timer;
-  private final MaintenanceBudget maintenanceBudget =
-      MaintenanceThread.createProcessBudget(Policy.MAINTENANCE, processorCount());
   private final MaintenanceBudget scanBudget =
       MaintenanceThread.createProcessBudget(
-          Policy.createForScans(processorCount()), processorCount());
+          Policy.createForScans(processorCount()), processorCount(), () -> 0);
+
+  /** Maintenance precedes scans, so their time does not reduce its budget. */
+  private final MaintenanceBudget maintenanceBudget =
+      MaintenanceThread.createProcessBudget(
+          Policy.MAINTENANCE, processorCount(), scanBudget::getChargedNanos);
+
   private final @Nullable Path temporaryDirectory;
   private final LongAdder jobFailureCount = new LongAdder();
   private volatile boolean closed;
@@ -116,7 +120,24 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   @Override
   public Executor createScanExecutor(String name, int threadCount) {
-    return createPacedExecutor(name, threadCount, scanBudget);
+    Executor executor = createPacedExecutor(name, threadCount, scanBudget);
+    // A task may be too short to check its context, as are the chunks of a response.
+    return task ->
+        executor.execute(
+            () -> {
+              MaintenanceThread.pauseIfOverBudget();
+              task.run();
+            });
+  }
+
+  @Override
+  public double getScanCoreCount() {
+    return scanBudget.getCoreCount();
+  }
+
+  @Override
+  public void chargeScanCpuTime(long cpuMillis) {
+    scanBudget.chargeCpuTime(TimeUnit.MILLISECONDS.toNanos(cpuMillis));
   }
 
   private Executor createPacedExecutor(String name, int threadCount, MaintenanceBudget budget) {

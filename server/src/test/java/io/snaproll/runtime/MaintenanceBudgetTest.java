@@ -55,17 +55,27 @@ class MaintenanceBudgetTest {
     otherCoreCount = 1;
     assertThat(runTask(1_000)).isEqualTo(1_000);
 
-    otherCoreCount = 2;
+    otherCoreCount = 2.5;
     assertThat(runTask(60_000)).isBetween(119_000L, 120_000L);
+    assertThat(budget.getCoreCount()).isEqualTo(0.5);
   }
 
-  /** Writes take two of the four processors, which leaves all scans half of one. */
+  @Test
+  void largeScanMeetsItsTimeoutWhileHalfOfTheProcessorsAreIdle() {
+    budget =
+        new MaintenanceBudget(Policy.createForScans(4), 4, () -> nowNanos, () -> processCpuNanos);
+    otherCoreCount = 2;
+
+    assertThat(runTask(6_000)).isLessThan(10_000);
+  }
+
+  /** Writes take three of the four processors, which leaves all scans half of one. */
   @Test
   @ExpectedFailure("the duration of a scan that needs 6 s of processor time")
   void largeScanMeetsItsTimeoutBesideHeavyWrites() {
     budget =
         new MaintenanceBudget(Policy.createForScans(4), 4, () -> nowNanos, () -> processCpuNanos);
-    otherCoreCount = 2;
+    otherCoreCount = 3;
 
     assertThat(runTask(6_000))
         .as("the duration of a scan that needs 6 s of processor time")

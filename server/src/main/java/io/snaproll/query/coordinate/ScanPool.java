@@ -19,11 +19,20 @@ import java.util.function.Function;
  * Keeps expensive queries off the event loops, and long ones out of the way of short ones. A scan
  * starts on the threads for short scans. If it needs more than 50 ms of processor time, it is
  * abandoned and starts again on background threads, which yield the processors to tiles and
- * commits; sellers have their own. Each set of threads is divided fairly among owners. Thread-safe.
+ * commits; sellers have their own. Each set of threads is divided fairly among owners.
+ *
+ * <p>All of them together get {@link Environment#getScanCoreCount} processors. Short scans come
+ * first, but leave half to long ones. Only a few long scans run for each of those processors, so
+ * that they end within their timeout; the others wait for a turn, or are refused. Thread-safe.
  */
 public final class ScanPool {
   static final int MAX_INLINE_QUERY_COUNT = 16;
   private static final long MAX_SHORT_QUEUE_MILLIS = 900;
+
+  // Half of the timeout of a read, and of a part of an export.
+  private static final long MAX_LONG_QUEUE_MILLIS = 5_000;
+  private static final long MAX_EXPORT_QUEUE_MILLIS = 60_000;
+
   private static final long MAX_SHORT_CPU_MILLIS = 50;
   private static final int LONG_THREADS_PER_PROCESSOR = 4;
 
@@ -48,12 +57,17 @@ public final class ScanPool {
   ScanPool(Environment environment) {
     this.environment = environment;
     int threadCount = Math.max(2, environment.processorCount());
-    shortScans =
-        new FairExecutor(environment, environment.createExecutor("scan", threadCount), threadCount);
     longScans =
-        FairExecutor.createInBackground(
-            environment, "long-scan", LONG_THREADS_PER_PROCESSOR * threadCount);
-    longSellerScans = FairExecutor.createInBackground(environment, "seller-scan", threadCount);
+        createLongScanExecutor(environment, "long-scan", LONG_THREADS_PER_PROCESSOR * threadCount);
+    longSellerScans = createLongScanExecutor(environment, "seller-scan", threadCount);
+    shortScans =
+        new FairExecutor(
+            environment,
+            environment.createExecutor("scan", threadCount),
+            threadCount,
+            () ->
+                environment.getScanCoreCount()
+                    / (longScans.isIdle() && longSellerScans.isIdle() ? 1 : 2));
     heavyOwners =
         Collections.newSetFromMap(
             Caffeine.newBuilder()
@@ -62,6 +76,15 @@ public final class ScanPool {
                 .expireAfterWrite(HEAVY_OWNER_LIFETIME)
                 .<String, Boolean>build()
                 .asMap());
+  }
+
+  private static FairExecutor createLongScanExecutor(
+      Environment environment, String name, int threadCount) {
+    return new FairExecutor(
+        environment,
+        environment.createScanExecutor(name, threadCount),
+        threadCount,
+        () -> Math.ceil(LONG_THREADS_PER_PROCESSOR * environment.getScanCoreCount()));
   }
 
   /** Judges by the texts, for a read whose shards may be on other nodes. */
@@ -75,6 +98,14 @@ public final class ScanPool {
    */
   public <T> CompletableFuture<T> run(
       boolean isScan, RequestContext context, Function<WorkLimits, T> work) {
+    return run(isScan, MAX_LONG_QUEUE_MILLIS, context, work);
+  }
+
+  private <T> CompletableFuture<T> run(
+      boolean isScan,
+      long maxLongQueueMillis,
+      RequestContext context,
+      Function<WorkLimits, T> work) {
     if (!isScan) {
       return CompletableFuture.supplyAsync(() -> work.apply(context), Runnable::run);
     }
@@ -84,7 +115,7 @@ public final class ScanPool {
         .exceptionallyCompose(
             failure ->
                 failure.getCause() instanceof PreemptedException
-                    ? runLongScan(context, work)
+                    ? restartScan(maxLongQueueMillis, context, work)
                     : CompletableFuture.failedFuture(failure));
   }
 
@@ -93,7 +124,11 @@ public final class ScanPool {
       List<Query> queries, boolean isScan, RequestContext context, Function<WorkLimits, T> work) {
     return isScan && queries.size() == 1 && queries.getFirst().isRestrictedToShard()
         ? runLongScan(context, work)
-        : run(isScan, context, work);
+        : run(
+            isScan,
+            queries.getFirst().options().csv() ? MAX_EXPORT_QUEUE_MILLIS : MAX_LONG_QUEUE_MILLIS,
+            context,
+            work);
   }
 
   /** Runs {@code work} once, on a background thread. */
@@ -115,17 +150,33 @@ public final class ScanPool {
             });
   }
 
-  private <T> T runShortScan(
-      RequestContext context, Function<WorkLimits, T> work, long startDeadlineMillis) {
-    if (environment.monotonicMillis() > startDeadlineMillis) {
+  private <T> CompletableFuture<T> restartScan(
+      long maxQueueMillis, RequestContext context, Function<WorkLimits, T> work) {
+    long deadlineMillis = environment.monotonicMillis() + maxQueueMillis;
+    return runLongScan(
+        context,
+        limits -> {
+          checkStartDeadline(deadlineMillis);
+          return work.apply(limits);
+        });
+  }
+
+  private void checkStartDeadline(long deadlineMillis) {
+    if (environment.monotonicMillis() > deadlineMillis) {
       throw FairExecutor.refuseOverload();
     }
+  }
+
+  private <T> T runShortScan(
+      RequestContext context, Function<WorkLimits, T> work, long startDeadlineMillis) {
+    checkStartDeadline(startDeadlineMillis);
     RequestContext attempt = context.createChild();
     long maxCpuMillis =
         heavyOwners.contains(context.getOwner())
             ? MAX_HEAVY_OWNER_SHORT_CPU_MILLIS
             : MAX_SHORT_CPU_MILLIS;
-    preemptAt(attempt, environment.threadCpuMillis() + maxCpuMillis);
+    long startCpuMillis = environment.threadCpuMillis();
+    preemptAt(attempt, startCpuMillis + maxCpuMillis);
     try {
       T result = work.apply(attempt);
       attempt.clearTimeout();
@@ -133,6 +184,11 @@ public final class ScanPool {
     } catch (RuntimeException e) {
       attempt.close();
       throw e;
+    } finally {
+      long cpuMillis = environment.threadCpuMillis() - startCpuMillis;
+      if (cpuMillis > FairExecutor.UNLIMITED_CPU_MILLIS) {
+        environment.chargeScanCpuTime(cpuMillis);
+      }
     }
   }
 
