@@ -8,4 +8,6 @@
 
 **Fix.** Each key is parsed by itself, and ignored if that fails (section 5 of the RFC). A fetch has 10 s in all.
 
+A second tester put `1e999`, or 300 nested arrays, into one member. The library's parser still refused the whole set for that. A streaming parser that converts no value now cuts the set into its members' texts.
+
 **Tests.** `IdentityProviderTest.rotatesKeysBesideAnUnsupportedOne` and `reloadEndsWhenTheProviderSendsItsBodyTooSlowly`.

@@ -3,7 +3,6 @@ package io.snaproll.access;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.net.InetAddresses;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -16,8 +15,7 @@ import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.util.Base64URL;
-import com.nimbusds.jose.util.JSONObjectUtils;
-import io.snaproll.common.Json;
+import io.snaproll.common.Hosts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -32,6 +30,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.json.JsonFactory;
 
 /**
  * The public keys of an identity provider, from a JWK set in a file or at a URL. A request never
@@ -46,6 +49,18 @@ public final class ProviderKeys {
   private static final int TIMEOUT_MILLIS = 10_000;
   private static final int MAX_SET_BYTES = 1 << 20;
   private static final int MIN_RSA_BITS = 2_048;
+
+  /** Only the size of a set is limited, so that no single member makes it unreadable. */
+  private static final JsonFactory SET_FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(MAX_SET_BYTES)
+                  .maxNumberLength(MAX_SET_BYTES)
+                  .maxNameLength(MAX_SET_BYTES)
+                  .build())
+          .build();
 
   /** A key of the set. An equal key of a later set is the same instance. */
   static final class Key {
@@ -110,7 +125,7 @@ public final class ProviderKeys {
   private void reloadKeys() throws IOException {
     List<Key> oldKeys = keys;
     List<Key> newKeys = new ArrayList<>();
-    for (Object member : readMembers()) {
+    for (String member : readMembers()) {
       Key key = tryParseKey(member);
       if (key != null) {
         newKeys.add(oldKeys.stream().filter(old -> old.jwk.equals(key.jwk)).findAny().orElse(key));
@@ -125,23 +140,43 @@ public final class ProviderKeys {
     }
   }
 
-  private List<Object> readMembers() throws IOException {
+  private List<String> readMembers() throws IOException {
     try {
-      List<Object> members =
-          JSONObjectUtils.getJSONArray(JSONObjectUtils.parse(readText()), "keys");
-      if (members == null) {
-        throw new ParseException("the set has no member named keys", 0);
-      }
-      return members;
-    } catch (IOException | ParseException | RuntimeException e) {
+      return splitMembers(readText());
+    } catch (IOException | RuntimeException e) {
       throw new IOException("cannot read --jwks %s: %s".formatted(location, e), e);
     }
   }
 
+  /** Returns the text of each object in {@code keys}. It converts no value and does not recurse. */
+  private static List<String> splitMembers(String set) throws IOException {
+    List<String> members = null;
+    try (JsonParser parser = SET_FACTORY.createParser(ObjectReadContext.empty(), set.toCharArray())) {
+      checkState(parser.nextToken() == JsonToken.START_OBJECT, "the set is not a JSON object");
+      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+        if (parser.nextToken() != JsonToken.START_ARRAY || !name.equals("keys")) {
+          parser.skipChildren();
+          continue;
+        }
+        members = new ArrayList<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          int start = (int) parser.currentTokenLocation().getCharOffset();
+          if (parser.skipChildren().currentToken() == JsonToken.END_OBJECT) {
+            members.add(set.substring(start, (int) parser.currentLocation().getCharOffset()));
+          }
+        }
+      }
+    }
+    if (members == null) {
+      throw new IOException("the set has no array named keys");
+    }
+    return members;
+  }
+
   /** RFC 7517, section 5: a key that is unsupported or malformed does not invalidate its set. */
-  private static @Nullable Key tryParseKey(@Nullable Object member) {
+  private static @Nullable Key tryParseKey(String member) {
     try {
-      return tryCreateKey(JWK.parse(Json.MAPPER.writeValueAsString(member)));
+      return tryCreateKey(JWK.parse(member));
     } catch (ParseException | JOSEException | RuntimeException _) {
       // The library throws a NullPointerException for some malformed keys.
       return null;
@@ -198,13 +233,8 @@ public final class ProviderKeys {
   private static URI parseUrl(String text) {
     URI url = URI.create(text);
     String host = url.getHost();
-    boolean isLoopback =
-        host != null
-            && (host.equals("localhost")
-                || (InetAddresses.isUriInetAddress(host)
-                    && InetAddresses.forUriString(host).isLoopbackAddress()));
     if (host == null
-        || !("https".equals(url.getScheme()) || ("http".equals(url.getScheme()) && isLoopback))) {
+        || !("https".equals(url.getScheme()) || ("http".equals(url.getScheme()) && Hosts.isLoopback(host)))) {
       throw new IllegalArgumentException(
           "--jwks %s must be a file, an https URL, or an http URL of a loopback address"
               .formatted(text));

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.base.Ascii;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.params.provider.MethodSource;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -180,17 +184,26 @@ final class IdentityProviderTest {
     assertRefused(authenticator, token, "kid='a'");
   }
 
+  static List<Named<String>> listUnsupportedKeys() {
+    return Stream.of(
+            "{'kty':'EC','crv':'BP-256','use':'enc','x':'AQ','y':'AQ'}",
+            "{'kty':'RSA','n':'AQ','e':'AQAB','key_ops':['unknown']}",
+            "{'kty':'RSA','e':'AQAB'}",
+            "{'kty':'RSA','n':'AQ','e':'AQAB'}",
+            "{'kid':'no type'}",
+            "7",
+            "null",
+            "{'kty':'RSA','exp':1e999}",
+            "{'kid':'\u00e9','kid':'twice'}",
+            "{'exp':%s}".formatted("9".repeat(100_000)),
+            "{'%s':1}".formatted("x".repeat(100_000)),
+            "{'x':%s}".formatted("[".repeat(200_000) + "]".repeat(200_000)))
+        .map(key -> Named.of(Ascii.truncate(key, 60, "..."), key))
+        .toList();
+  }
+
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "{'kty':'EC','crv':'BP-256','use':'enc','x':'AQ','y':'AQ'}",
-        "{'kty':'RSA','n':'AQ','e':'AQAB','key_ops':['unknown']}",
-        "{'kty':'RSA','e':'AQAB'}",
-        "{'kty':'RSA','n':'AQ','e':'AQAB'}",
-        "{'kid':'no type'}",
-        "7",
-        "null"
-      })
+  @MethodSource("listUnsupportedKeys")
   void rotatesKeysBesideAnUnsupportedOne(String unsupportedKey) throws Exception {
     TokenAuthenticator authenticator = createAuthenticator(ClaimMapping.DEFAULT);
     String oldToken = signClaims(ADMIN_CLAIMS, key);
