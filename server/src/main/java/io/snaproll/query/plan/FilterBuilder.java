@@ -2,6 +2,7 @@ package io.snaproll.query.plan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.DimensionFilter;
 import io.snaproll.rollup.DimensionFilter.Bound;
@@ -139,6 +140,10 @@ final class FilterBuilder {
   }
 
   private DimensionValue parseValue(char[] text, int start, int end) {
+    if (type.kind() == ColumnType.Kind.TIMESTAMP && end > start && Ascii.toUpperCase(text[end - 1]) == 'Z') {
+      throw new IllegalArgumentException(
+          "the dimension is a local time of the view's zone; write that time, without Z");
+    }
     return type.isVarchar()
         ? DimensionValue.ofText(
             view.toStoredText(dimensionIndex, new String(text, start, end - start)).getBytes(UTF_8))

@@ -59,7 +59,6 @@ class TimeInputTest {
   }
 
   @Test
-  @ExpectedFailure("the status of a filter in UTC.*but was: 200")
   void httpRefusesAUtcTimeInAFilterOnALocalTime() throws Exception {
     String path = "/v1/rollups/berlin_hours?local_hour.gte=2027-01-05T10:30:00";
     try (RawHttpClient client = new RawHttpClient(node.httpPort)) {
