@@ -13,8 +13,9 @@ A window's result kept the unit of its partition key, with that key's equality t
 `UnitLineage` gives each column its unit, and both checks read it. A tile that combines columns of different units goes to SQL's check.
 A window over such a key has a unit of its own.
 
-No declaration says which numeric dimensions are amounts. Taking all would refuse `MAX(order_id)`, and `SUM(n * size)` over a view that is grouped by a size.
-So keys, versions and columns named like an id are exempt, and so are the grouping values of a view whose measures are amounts, unless it groups by their table's primary key.
+No declaration says which numeric dimensions are amounts. Taking all would refuse `MAX(order_id)`.
+The first rule exempted keys, versions and ids, and the grouping values of a view whose measures are amounts. Testers found both of its errors: a price in `GROUP BY` was added across currencies, and `SUM(quantity)` over a view of rows was refused.
+Now one rule holds for every shape of view: a numeric dimension is an amount unless it is a key, a version, derived from times, or named like an id, a quantity, a code or a calendar field. A list of the names of amounts was rejected, because a name that it lacked would give a wrong sum and not a refusal.
 
 The planner no longer refuses a mix, so that `REFRESH` and `rebuild` accept stored text. `ViewRules` refuses it in a new definition, and in a replacement that would add one.
 
@@ -22,4 +23,4 @@ Test: `ColumnUnitTest`, and `VerifyStoredViewTest.textThatIsNowRefusedIsNamedAnd
 
 ## Cost
 
-The sum of a quantity over a view of rows with a `unit_column` must now be within one unit, as that of a measure always had to be.
+A numeric dimension with another name, such as `size`, can be summed only within one unit, until the view gives it a name such as `size_count`.

@@ -25,13 +25,16 @@ final class ViewOutputs {
     AGGREGATE,
     /** A number of a table, through anything but a count. */
     NUMBER,
-    /** Such a number that identifies nothing. */
-    VALUE,
-    /** Such a value, unless GROUP BY has combined the rows of its table by it. */
-    ROW_VALUE
+    /** Such a number that may be an amount, by its column's type and name. */
+    VALUE
   }
 
-  private static final Pattern ID_NAME = Pattern.compile("(?i:(.*_)?id)|.*[a-z]I[dD]");
+  /** The names of ids, quantities, codes and calendar fields. Any other may be that of an amount. */
+  private static final Pattern UNITLESS_NAME =
+      Pattern.compile(
+          "(?i:(?!(.*_)?per_)(.*_)?(quantity|qty|count|code|status|type|rating))"
+              + "|(?i:(fiscal_)?(year|quarter|month|week|day|hour))"
+              + "|(?i:(.*_)?id)|.*[a-z]I[dD]");
 
   private final Relation relation;
   private final List<Field> fields;
@@ -68,14 +71,13 @@ final class ViewOutputs {
     return amounts;
   }
 
-  /**
-   * Returns the dimensions to which a {@code unit_column} applies: the numbers other than keys,
-   * versions and ids. Where measures are amounts, a number by which they are grouped is a category.
-   */
+  /** Returns the dimensions to which a {@code unit_column} applies: those that may be amounts. */
   BitSet findDimensionAmounts() {
-    BitSet amounts =
-        findDerivedColumns(relation, findAmounts().isEmpty() ? Origin.VALUE : Origin.ROW_VALUE);
+    BitSet amounts = findDerivedColumns(relation, Origin.VALUE);
     measureIndexes.forEach(amounts::clear);
+    dimensionIndexes.stream()
+        .filter(index -> UNITLESS_NAME.matcher(fields.get(index).name()).matches())
+        .forEach(amounts::clear);
     return amounts;
   }
 
@@ -92,7 +94,7 @@ final class ViewOutputs {
     switch (relation) {
       case Relation.TableRows(Table table, List<Field> fields) -> {
         for (int i = 0; findsAmounts && i < fields.size(); i++) {
-          result.set(i, origin == Origin.NUMBER || !isIdentifier(table, i));
+          result.set(i, origin == Origin.NUMBER || !isUnitless(table, i));
         }
       }
       case Relation.Select select -> {
@@ -110,9 +112,7 @@ final class ViewOutputs {
         int index = 0;
         for (Relation.Term key : group.keys()) {
           // DISTINCT has no aggregate of its own, and keeps those of its input.
-          boolean isKept =
-              group.aggregates().isEmpty()
-                  || (origin == Origin.ROW_VALUE ? isRowValue(group, key) : findsAmounts);
+          boolean isKept = group.aggregates().isEmpty() || findsAmounts;
           result.set(index++, isKept && readsAny(key, inputs.getFirst(), findsAmounts));
         }
         for (Aggregate aggregate : group.aggregates()) {
@@ -127,21 +127,11 @@ final class ViewOutputs {
     return result;
   }
 
-  private static boolean isIdentifier(Table table, int columnIndex) {
+  private static boolean isUnitless(Table table, int columnIndex) {
     return table.keyColumnIndexes().contains(columnIndex)
         || table.versionColumnIndex() == columnIndex
-        || ID_NAME.matcher(table.columns().get(columnIndex).name()).matches();
-  }
-
-  /**
-   * Returns whether the other keys include the primary key of each table that {@code key} reads.
-   */
-  private static boolean isRowValue(Relation.Group group, Relation.Term key) {
-    FlatSelect keys =
-        FlatSelect.flatten(group.input(), List.of(), Relation.Term.listExpressions(group.keys()));
-    return Expressions.findSlots(keys.values().get(group.keys().indexOf(key))).stream()
-        .allMatch(
-            i -> Uniqueness.isDeterminedByPrimaryKey(keys.base(), new Slot(i), keys.values()));
+        || table.columns().get(columnIndex).type().isTemporal()
+        || UNITLESS_NAME.matcher(table.columns().get(columnIndex).name()).matches();
   }
 
   private static boolean readsAny(Relation.Term term, BitSet columns, boolean findsAmounts) {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.snaproll.schema.SchemaDefinition;
-import io.snaproll.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.sql.Connection;
 import org.junit.jupiter.api.AutoClose;
@@ -38,6 +37,8 @@ class ColumnUnitTest {
       CREATE VIEW line_counts AS SELECT currency, cents, COUNT(*) AS n FROM lines GROUP BY 1, 2;
       CREATE VIEW bare_lines AS SELECT id, cents FROM lines;
       CREATE VIEW prices WITH (unit_column = 'currency') AS SELECT currency, cents, COUNT(*) AS n FROM entries GROUP BY 1, 2;
+      CREATE VIEW price_totals WITH (unit_column = 'currency') AS SELECT currency, cents AS price, cents / 2 AS cents_per_count,
+        seller_id + version + rate AS year, SUM(cents) AS cents FROM entries GROUP BY 1, 2, 3, 4;
       CREATE VIEW entry_fees WITH (unit_column = 'currency') AS
         SELECT e.id, e.currency, e.cents, SUM(f.cents) AS fee_cents FROM entries e JOIN entries f USING (seller_id) GROUP BY 1;
       CREATE VIEW totals WITH (unit_column = 'currency') AS
@@ -79,6 +80,8 @@ class ColumnUnitTest {
         "SELECT SUM(cents) AS x FROM bare_lines",
         "SELECT SUM(cents * n) AS x FROM prices",
         "SELECT SUM(cents) AS x FROM entry_fees",
+        "SELECT SUM(price) AS x FROM price_totals",
+        "SELECT SUM(cents_per_count) AS x FROM price_totals",
         "SELECT currency, SUM(cents - usd_cents) AS x FROM totals GROUP BY 1",
         "SELECT seller_id, currency, cents - usd_cents AS x FROM totals",
         "SELECT seller_id, currency, t.cents + d.cents AS x FROM totals t JOIN dollars d USING"
@@ -112,13 +115,6 @@ class ColumnUnitTest {
     assertAcceptsView("SELECT seller_id, currency, ROUND(usd_cents / cents, 4) AS x FROM totals");
   }
 
-  /** Nothing declares that a numeric dimension is a quantity. */
-  @Test
-  @ExpectedFailure("different units")
-  void sumsAQuantityOverSeveralUnits() {
-    assertAcceptsView("SELECT SUM(quantity) AS x FROM items");
-  }
-
   private static void assertAcceptsView(String select) {
     assertThatCode(
             () ->
@@ -137,6 +133,9 @@ class ColumnUnitTest {
           SELECT currency, SUM(cents) AS x FROM line_counts GROUP BY 1 ; JPY|1000 USD|7
           SELECT SUM(cents) AS x FROM lines WHERE currency = 'JPY' ; 1000
           SELECT MAX(id) AS x, MAX(product_id) AS y, COUNT(cents) AS z FROM lines ; 2|6|2
+          SELECT SUM(quantity) AS x FROM items ; 4
+          SELECT MAX(year) AS x FROM price_totals ; 3
+          SELECT currency, SUM(price) AS x FROM price_totals GROUP BY 1 ; JPY|1000 USD|7
           SELECT SUM(usd_cents) AS x FROM totals ; 507
           SELECT SUM(converted) AS x FROM partial_totals ; 500
           SELECT SUM(convert_unit(cents, rate, 'USD') * quantity) AS x FROM items ; 521
