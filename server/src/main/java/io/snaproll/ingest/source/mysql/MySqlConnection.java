@@ -23,6 +23,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
+import java.security.cert.CertificateException;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocket;
 
 /**
@@ -178,13 +180,23 @@ final class MySqlConnection implements AutoCloseable {
       return socket;
     }
     if (!isOffered) {
-      throw new IOException("the server does not offer TLS, which sslMode=" + mode + " requires");
+      throw new IOException("the server does not offer TLS, which sslMode=%s requires; enable it, or set sslMode=DISABLED".formatted(mode));
     }
     SSLRequestCommand request = new SSLRequestCommand();
     request.setCollation(greeting.getServerCollation());
     channel.write(request);
     SSLSocket tlsSocket = url.createTlsSocket(socket);
-    channel.upgradeToSSL(_ -> tlsSocket, null);
+    try {
+      channel.upgradeToSSL(_ -> tlsSocket, null);
+    } catch (SSLHandshakeException e) {
+      if (!(e.getCause() instanceof CertificateException)) {
+        throw e;
+      }
+      throw new IOException(
+          "sslMode=%s refuses the server's certificate (%s); name its authority in trustCertificateKeyStoreUrl, or accept any server with sslMode=REQUIRED"
+              .formatted(mode, e.getMessage()),
+          e);
+    }
     return tlsSocket;
   }
 

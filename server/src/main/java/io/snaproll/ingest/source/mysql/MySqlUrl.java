@@ -7,6 +7,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import io.snaproll.common.Hosts;
 import io.snaproll.ingest.source.ConnectionSettings;
 import io.snaproll.ingest.source.SourceStoppedException;
 import java.io.IOException;
@@ -33,7 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@code jdbc:mysql://} URL with the TLS properties of MySQL Connector/J. An unknown property is
- * refused, because ignoring it could protect the connection less than the URL asks.
+ * refused, because ignoring it could protect the connection less than the URL asks. Unlike
+ * Connector/J, it authenticates a server on another machine unless the URL says otherwise.
  */
 final class MySqlUrl {
   private static final int DEFAULT_PORT = 3306;
@@ -211,8 +213,11 @@ final class MySqlUrl {
     if (!getBoolean("useSSL", true)) {
       return SSLMode.DISABLED;
     }
-    if (getBoolean("verifyServerCertificate", false)) {
+    if (getBoolean("verifyServerCertificate", properties.containsKey(TRUST_STORE + "Url"))) {
       return SSLMode.VERIFY_CA;
+    }
+    if (!properties.containsKey("verifyServerCertificate") && !Hosts.isLoopback(address.getHost())) {
+      return SSLMode.VERIFY_IDENTITY;
     }
     return getBoolean("requireSSL", false) ? SSLMode.REQUIRED : SSLMode.PREFERRED;
   }

@@ -3,6 +3,7 @@ package io.snaproll.ingest.source.mysql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.github.shyiko.mysql.binlog.network.SSLMode;
 import io.snaproll.ingest.source.ConnectionSettings;
 import io.snaproll.ingest.source.SourceStoppedException;
 import java.io.IOException;
@@ -142,6 +143,7 @@ final class MySqlRequirementsTest extends SharedServerTest {
     assertConnectFails(follower, "sslMode=DISABLED", "Access denied");
     assertConnectFails(follower, "sslMode=VERIFY_CA", "certification path");
     assertConnectFails(follower, "verifyServerCertificate=true", "certification path");
+    assertConnectFails(follower, "sslMode=VERIFY_CA", "trustCertificateKeyStoreUrl");
     assertConnectFails(follower, "sslMode=VERIFY_IDENTITY" + trustStore, "subject alternative");
     follower.connection = server.createSettings("sslMode=VERIFY_CA" + trustStore);
     assertThat(follower.assertStreamEqualsCopy()).hasSize(2);
@@ -155,6 +157,22 @@ final class MySqlRequirementsTest extends SharedServerTest {
     } finally {
       server.restartServer();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "db.invalid/shop, VERIFY_IDENTITY",
+    "db.invalid/shop?useSSL=true&requireSSL=true, VERIFY_IDENTITY",
+    "db.invalid/shop?trustCertificateKeyStoreUrl=file:/ca.jks, VERIFY_CA",
+    "db.invalid/shop?verifyServerCertificate=false, PREFERRED",
+    "db.invalid/shop?sslMode=REQUIRED, REQUIRED",
+    "localhost/shop, PREFERRED",
+    "[::1]:3306/shop, PREFERRED"
+  })
+  void authenticatesARemoteServerUnlessUrlSaysOtherwise(String location, SSLMode expected) {
+    var settings = new ConnectionSettings("jdbc:mysql://" + location, "", "");
+
+    assertThat(new MySqlUrl(settings).getSslMode()).isEqualTo(expected);
   }
 
   @ParameterizedTest
