@@ -86,6 +86,8 @@ class PostgresDifferentialTest {
         "SELECT current_timestamp, now(), current_date, 1::varchar::int WHERE false",
         "SELECT 1 FROM revenue HAVING true",
         "SELECT ROUND(7), ROUND(7) / 2",
+        "SELECT ROUND(9007199254740993), FLOOR(9007199254740993 / 1)",
+        "SELECT ROUND(COUNT(*) + 9007199254740992), ROUND(COUNT(*)) / 7 FROM shipments",
         "SELECT 'a'::varchar, COALESCE(NULL, 'abc'::varchar(2))",
         "SELECT SUM(sale_count) FROM revenue",
         "SELECT SUM(gross_cents) FROM revenue WHERE currency = 'none'",
