@@ -8,6 +8,8 @@
 
 **Fix.** A copy stops, before it writes, if it would replace a value of a column that the database lacks (`AbsentColumns`). A stored list of mapped columns would have been empty in the lakes of release 4, and after `DROP SOURCE`.
 
-**Open.** A second tester renamed the column before its first value. The resync then succeeds, and the column stays NULL. That needs the stored list as well; `MySqlTriggerTest.resyncRefusesARenamedColumnThatHadNoValue` is expected to fail.
+A second tester renamed the column before its first value, and the resync left it NULL. So from feature level 5, a copy also records in the log which added columns the database has, and a later copy stops if one is missing. Both connectors copy again when the database gains a mapped column, so the list is complete.
 
-**Test.** `MySqlTriggerTest.resyncKeepsTheValuesOfAnAddedColumnThatTheDatabaseRenamed`.
+**Open.** A source of release 4 has no list until its first copy at feature level 5.
+
+**Tests.** `MySqlTriggerTest.resyncKeepsTheValuesOfAnAddedColumnThatTheDatabaseRenamed` and `resyncRefusesARenamedColumnThatHadNoValue`.

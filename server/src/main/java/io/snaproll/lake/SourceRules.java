@@ -163,7 +163,7 @@ final class SourceRules {
                   entryId,
                   last.copySnapshotId()),
               state.health().update(null, state.health().readRowCount(), logTimeMillis),
-              state.verification()));
+              state.verification(), state.mappedColumnIndexes()));
       return;
     }
     updateOpenGaps(state.tables(), gap -> gap.withEnd(entryId));
@@ -181,7 +181,7 @@ final class SourceRules {
                 commit.retainedLogBytes(),
                 0,
                 logTimeMillis),
-            state.verification()));
+            state.verification(), state.mappedColumnIndexes()));
   }
 
   Outcome execute(Command.UpdateSource command, LogEntry entry) {
@@ -257,6 +257,7 @@ final class SourceRules {
                       0,
                       0,
                       timeMillis));
+      case SourceStep.RecordColumns columns -> state.withMappedColumns(columns.indexesByTableId());
       case SourceStep.ReportProgress report ->
           state.withHealth(health.update(null, report.readRowCount(), timeMillis));
       case SourceStep.ReportVerification report -> {

@@ -1,15 +1,28 @@
 package io.snaproll.lake;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The log's record of one source. Immutable; the field names are part of the lake format. */
+/**
+ * The log's record of one source. Immutable; the field names are part of the lake format.
+ *
+ * @param mappedColumnIndexes see {@link SourceStep.RecordColumns}
+ */
 public record SourceState(
     SourceTables tables,
     Phase phase,
     Claim claim,
     Progress progress,
     Health health,
-    @Nullable SourceVerification verification) {
+    @Nullable SourceVerification verification,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, List<Integer>> mappedColumnIndexes) {
+
+  public SourceState {
+    mappedColumnIndexes = Objects.requireNonNullElse(mappedColumnIndexes, Map.of());
+  }
 
   /** What the owner of the source has to do. */
   public enum Phase {
@@ -89,7 +102,8 @@ public record SourceState(
         new Claim(0, null, 0, AbsentRows.DEFAULT),
         new Progress(0, 0, null, null, 0, 0),
         new Health(null, 0, logTimeMillis, 0, 0, logTimeMillis),
-        null);
+        null,
+        Map.of());
   }
 
   public String sourceId() {
@@ -110,22 +124,26 @@ public record SourceState(
         claim.revoke(),
         progress,
         health,
-        keepsVerification ? verification : null);
+        keepsVerification ? verification : null, mappedColumnIndexes);
   }
 
   SourceState withTables(SourceTables newTables) {
-    return new SourceState(newTables, phase, claim, progress, health, verification);
+    return new SourceState(newTables, phase, claim, progress, health, verification, mappedColumnIndexes);
   }
 
   SourceState withClaim(Claim newClaim) {
-    return new SourceState(tables, phase, newClaim, progress, health, verification);
+    return new SourceState(tables, phase, newClaim, progress, health, verification, mappedColumnIndexes);
   }
 
   SourceState withHealth(Health newHealth) {
-    return new SourceState(tables, phase, claim, progress, newHealth, verification);
+    return new SourceState(tables, phase, claim, progress, newHealth, verification, mappedColumnIndexes);
   }
 
   SourceState withVerification(SourceVerification newVerification) {
-    return new SourceState(tables, phase, claim, progress, health, newVerification);
+    return new SourceState(tables, phase, claim, progress, health, newVerification, mappedColumnIndexes);
+  }
+
+  SourceState withMappedColumns(Map<Integer, List<Integer>> newIndexes) {
+    return new SourceState(tables, phase, claim, progress, health, verification, newIndexes);
   }
 }

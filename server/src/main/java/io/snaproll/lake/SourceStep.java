@@ -3,6 +3,8 @@ package io.snaproll.lake;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.snaproll.lake.SourceState.AbsentRows;
+import java.util.List;
+import java.util.Map;
 
 /** A change of a {@link SourceState} without rows. The names are part of the lake format. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
@@ -12,6 +14,7 @@ import io.snaproll.lake.SourceState.AbsentRows;
   @JsonSubTypes.Type(value = SourceStep.Stop.class, name = "stop"),
   @JsonSubTypes.Type(value = SourceStep.RequireCopy.class, name = "require_copy"),
   @JsonSubTypes.Type(value = SourceStep.FinishCleanup.class, name = "finish_cleanup"),
+  @JsonSubTypes.Type(value = SourceStep.RecordColumns.class, name = "record_columns"),
   @JsonSubTypes.Type(value = SourceStep.ReportProgress.class, name = "report_progress"),
   @JsonSubTypes.Type(value = SourceStep.ReportVerification.class, name = "report_verification"),
   @JsonSubTypes.Type(value = SourceStep.RequestResync.class, name = "request_resync"),
@@ -35,6 +38,12 @@ public sealed interface SourceStep {
 
   /** The database has no resource of a stopped or dropped source any more. */
   record FinishCleanup(long epoch) implements Fenced {}
+
+  /**
+   * Lists the columns that {@code ALTER TABLE} added to the lake and that the database has, so that
+   * a later copy stops if one is missing. From feature level 5.
+   */
+  record RecordColumns(long epoch, Map<Integer, List<Integer>> indexesByTableId) implements Fenced {}
 
   record ReportProgress(long epoch, long readRowCount) implements Fenced {}
 

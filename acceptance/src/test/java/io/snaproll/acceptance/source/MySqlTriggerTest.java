@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Launcher;
-import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -137,7 +136,6 @@ final class MySqlTriggerTest {
   }
 
   @Test
-  @ExpectedFailure("the exit code of resync")
   void resyncRefusesARenamedColumnThatHadNoValue() {
     followTable("");
     cluster
