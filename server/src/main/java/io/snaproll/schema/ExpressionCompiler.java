@@ -178,10 +178,9 @@ final class ExpressionCompiler {
       case LIKE -> TextFunctions.matchPattern(compileText(first), Literals.readString(last));
       case ILIKE ->
           TextFunctions.matchPattern(
-              TextFunctions.mapCase(compileText(first), CaseMapping.LOWER),
-              CaseMapping.LOWER.apply(Literals.readString(last)));
-      case UPPER -> TextFunctions.mapCase(compileText(first), CaseMapping.UPPER);
-      case LOWER -> TextFunctions.mapCase(compileText(first), CaseMapping.LOWER);
+              TextFunctions.mapCase(compileText(first), CaseMapping.ofCall(call)),
+              CaseMapping.ofCall(call).apply(Literals.readString(operands.get(1))));
+      case UPPER, LOWER -> TextFunctions.mapCase(compileText(first), CaseMapping.ofCall(call));
       case TRIM_PADDING -> TextFunctions.trimPadding(compileText(first));
       case CONVERT_UNIT, SCALE_AMOUNT -> compileScaling(call, source);
       case NEGATE -> Arithmetic.negate(compileNumber(first), source.get());

@@ -93,6 +93,9 @@ record ViewSource(
         Lexer.split(sql).getFirst(),
         ddlVersion,
         reader -> {
+          if (ddlVersion >= SchemaDefinition.RELEASE_5_DDL_VERSION) {
+            reader.expressions.enableUnicodeCaseMappings();
+          }
           var _ = Prefix.tryParse(reader);
           return parser.apply(reader);
         });

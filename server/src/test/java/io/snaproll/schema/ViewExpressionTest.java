@@ -119,17 +119,18 @@ class ViewExpressionTest {
   }
 
   /** A JDK with other mappings would move stored rows to other groups. */
-  @Test
-  void caseMappingsNeverChange() {
+  @ParameterizedTest
+  @CsvSource({"UPPER, LOWER, -44062815", "UNICODE_16_UPPER, UNICODE_16_LOWER, -974126693"})
+  void caseMappingsNeverChange(CaseMapping upper, CaseMapping lower, int expectedHash) {
     assertThat(
-            Stream.of(CaseMapping.values())
+            Stream.of(upper, lower)
                 .map(
                     mapping ->
                         mapping.listSourceCharacters()
                             + mapping.apply(mapping.listSourceCharacters()))
                 .collect(joining())
                 .hashCode())
-        .isEqualTo(-44_062_815);
+        .isEqualTo(expectedHash);
   }
 
   private static Schema compileView(String expression) {

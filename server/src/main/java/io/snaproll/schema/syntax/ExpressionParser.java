@@ -57,6 +57,7 @@ public final class ExpressionParser {
   private final int maxDepth;
   private final long maxNodeCount;
   private int depth;
+  private boolean marksCaseMappings;
   private @Nullable Supplier<Expression.Subquery.Query> queryParser;
 
   /** The limits bound the cost of any recursion over a parsed expression. */
@@ -71,6 +72,23 @@ public final class ExpressionParser {
    */
   public void allowSubqueries(Supplier<Expression.Subquery.Query> parser) {
     queryParser = parser;
+  }
+
+  /**
+   * From now on UPPER, LOWER and ILIKE get a further operand, for the mappings of Unicode 16. So a
+   * call keeps its meaning in a stored plan, and in a later view that contains it.
+   */
+  public void enableUnicodeCaseMappings() {
+    marksCaseMappings = true;
+  }
+
+  private Call markCaseMapping(Call call) {
+    if (!marksCaseMappings) {
+      return call;
+    }
+    List<Expression> operands = new ArrayList<>(call.operands());
+    operands.add(new Expression.StringLiteral("unicode_16"));
+    return new Call(call.operator(), List.copyOf(operands), call.getSource());
   }
 
   public Expression parseExpression() {
@@ -191,7 +209,7 @@ public final class ExpressionParser {
     } else if (tokens.accept("like")) {
       predicate = createCall(first, Operator.LIKE, left, parseConcatenation());
     } else if (tokens.accept("ilike")) {
-      predicate = createCall(first, Operator.ILIKE, left, parseConcatenation());
+      predicate = markCaseMapping(createCall(first, Operator.ILIKE, left, parseConcatenation()));
     } else if (negated) {
       throw tokens.createError("BETWEEN, IN or LIKE");
     } else {
@@ -447,7 +465,7 @@ public final class ExpressionParser {
           call.getSource().toString());
     }
     if (!tokens.acceptAll("filter", "(", "where")) {
-      return call;
+      return function == Operator.UPPER || function == Operator.LOWER ? markCaseMapping(call) : call;
     }
     Expression condition = parseExpression();
     tokens.expect(")");

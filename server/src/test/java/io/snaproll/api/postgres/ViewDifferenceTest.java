@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import tools.jackson.core.json.JsonWriteFeature;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -144,6 +146,41 @@ class ViewDifferenceTest {
       }
       assertThat(query(connection, "SELECT user = current_user")).containsExactly("true");
       SqlNode.assertRefused(connection, "SELECT user FROM word_counts", "42702", "write \"user\"");
+    }
+  }
+
+  @Test
+  void viewsMapTheCaseOfEveryCharacterAsPostgres() throws Exception {
+    String ddl = "CREATE TABLE texts (id INT PRIMARY KEY, version INT NOT NULL, t TEXT)";
+    String values = "id, UPPER(t) AS u, LOWER(t) AS l, t ILIKE '%Ⴀ%' AS has_letter, COUNT(*) AS n";
+    List<String> selects =
+        List.of(
+            "SELECT " + values + " FROM texts GROUP BY 1, 2, 3, 4",
+            "SELECT " + values + " FROM (SELECT DISTINCT id, t FROM texts) d GROUP BY 1, 2, 3, 4");
+    node.changeSchema(
+        "%s WITH (version_column = 'version'); CREATE VIEW cases0 AS %s; CREATE VIEW cases1 AS %s"
+            .formatted(ddl, selects.getFirst(), selects.getLast()));
+    try (Connection reference = postgres.connect("")) {
+      query(reference, ddl);
+      query(
+          reference,
+          """
+          INSERT INTO texts SELECT c / 4096, 1, string_agg(chr(c), '' ORDER BY c)
+          FROM generate_series(32, 131071) c WHERE c NOT BETWEEN 55296 AND 57343 GROUP BY 1\
+          """);
+      var asciiWriter = Json.MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
+      node.commitEvents(
+          "texts",
+          query(reference, "SELECT to_json(texts.*) FROM texts").stream()
+              .map(row -> asciiWriter.writeValueAsString(Json.MAPPER.readTree(row)))
+              .collect(Collectors.joining("\n")));
+
+      try (Connection connection = node.connect()) {
+        for (int i = 0; i < selects.size(); i++) {
+          assertThat(query(connection, "SELECT * FROM cases" + i))
+              .containsExactlyInAnyOrderElementsOf(query(reference, selects.get(i)));
+        }
+      }
     }
   }
 

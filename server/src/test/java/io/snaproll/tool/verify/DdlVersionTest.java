@@ -65,6 +65,13 @@ class DdlVersionTest {
   }
 
   @Test
+  void onlyNewViewsMapTheCaseOfAllScripts() throws IOException {
+    SchemaDefinition definition = SchemaDefinition.capture(TABLE + formatView("LOWER('ÄႠ𐐀') = 'äⴀ𐐨'"));
+    assertValue(definition.compile(), "UTC", "true");
+    assertValue(compileAsVersion2(definition), "UTC", "false");
+  }
+
+  @Test
   void aCheckIgnoresSpacesBesideAChar() {
     createRow(
         SchemaDefinition.capture(TABLE.replace("CHAR(4)", "CHAR(4) CHECK (code IN ('C7  '))"))
