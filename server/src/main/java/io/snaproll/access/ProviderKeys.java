@@ -151,7 +151,8 @@ public final class ProviderKeys {
   /** Returns the text of each object in {@code keys}. It converts no value and does not recurse. */
   private static List<String> splitMembers(String set) throws IOException {
     List<String> members = null;
-    try (JsonParser parser = SET_FACTORY.createParser(ObjectReadContext.empty(), set.toCharArray())) {
+    try (JsonParser parser =
+        SET_FACTORY.createParser(ObjectReadContext.empty(), set.toCharArray())) {
       checkState(parser.nextToken() == JsonToken.START_OBJECT, "the set is not a JSON object");
       for (String name = parser.nextName(); name != null; name = parser.nextName()) {
         if (parser.nextToken() != JsonToken.START_ARRAY || !name.equals("keys")) {
@@ -234,7 +235,8 @@ public final class ProviderKeys {
     URI url = URI.create(text);
     String host = url.getHost();
     if (host == null
-        || !("https".equals(url.getScheme()) || ("http".equals(url.getScheme()) && Hosts.isLoopback(host)))) {
+        || !("https".equals(url.getScheme())
+            || ("http".equals(url.getScheme()) && Hosts.isLoopback(host)))) {
       throw new IllegalArgumentException(
           "--jwks %s must be a file, an https URL, or an http URL of a loopback address"
               .formatted(text));

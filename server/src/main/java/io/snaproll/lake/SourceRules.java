@@ -163,7 +163,8 @@ final class SourceRules {
                   entryId,
                   last.copySnapshotId()),
               state.health().update(null, state.health().readRowCount(), logTimeMillis),
-              state.verification(), state.mappedColumnIndexes()));
+              state.verification(),
+              state.mappedColumnIndexes()));
       return;
     }
     updateOpenGaps(state.tables(), gap -> gap.withEnd(entryId));
@@ -181,7 +182,8 @@ final class SourceRules {
                 commit.retainedLogBytes(),
                 0,
                 logTimeMillis),
-            state.verification(), state.mappedColumnIndexes()));
+            state.verification(),
+            state.mappedColumnIndexes()));
   }
 
   Outcome execute(Command.UpdateSource command, LogEntry entry) {

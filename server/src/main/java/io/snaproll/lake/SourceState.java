@@ -124,23 +124,28 @@ public record SourceState(
         claim.revoke(),
         progress,
         health,
-        keepsVerification ? verification : null, mappedColumnIndexes);
+        keepsVerification ? verification : null,
+        mappedColumnIndexes);
   }
 
   SourceState withTables(SourceTables newTables) {
-    return new SourceState(newTables, phase, claim, progress, health, verification, mappedColumnIndexes);
+    return new SourceState(
+        newTables, phase, claim, progress, health, verification, mappedColumnIndexes);
   }
 
   SourceState withClaim(Claim newClaim) {
-    return new SourceState(tables, phase, newClaim, progress, health, verification, mappedColumnIndexes);
+    return new SourceState(
+        tables, phase, newClaim, progress, health, verification, mappedColumnIndexes);
   }
 
   SourceState withHealth(Health newHealth) {
-    return new SourceState(tables, phase, claim, progress, newHealth, verification, mappedColumnIndexes);
+    return new SourceState(
+        tables, phase, claim, progress, newHealth, verification, mappedColumnIndexes);
   }
 
   SourceState withVerification(SourceVerification newVerification) {
-    return new SourceState(tables, phase, claim, progress, health, newVerification, mappedColumnIndexes);
+    return new SourceState(
+        tables, phase, claim, progress, health, newVerification, mappedColumnIndexes);
   }
 
   SourceState withMappedColumns(Map<Integer, List<Integer>> newIndexes) {

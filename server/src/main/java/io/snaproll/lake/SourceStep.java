@@ -43,7 +43,8 @@ public sealed interface SourceStep {
    * Lists the columns that {@code ALTER TABLE} added to the lake and that the database has, so that
    * a later copy stops if one is missing. From feature level 5.
    */
-  record RecordColumns(long epoch, Map<Integer, List<Integer>> indexesByTableId) implements Fenced {}
+  record RecordColumns(long epoch, Map<Integer, List<Integer>> indexesByTableId)
+      implements Fenced {}
 
   record ReportProgress(long epoch, long readRowCount) implements Fenced {}
 

@@ -29,7 +29,9 @@ final class ViewOutputs {
     VALUE
   }
 
-  /** The names of ids, quantities, codes and calendar fields. Any other may be that of an amount. */
+  /**
+   * The names of ids, quantities, codes and calendar fields. Any other may be that of an amount.
+   */
   private static final Pattern UNITLESS_NAME =
       Pattern.compile(
           "(?i:(?!(.*_)?per_)(.*_)?(quantity|qty|count|code|status|type|rating))"

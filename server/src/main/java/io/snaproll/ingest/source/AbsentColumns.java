@@ -1,14 +1,14 @@
 package io.snaproll.ingest.source;
 
-import io.snaproll.schema.RowBatch;
-import io.snaproll.schema.Table;
 import io.snaproll.lake.FeatureLevel;
 import io.snaproll.lake.SourceStep;
+import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.Table;
 import java.util.ArrayList;
-import java.util.TreeMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The columns that {@code ALTER TABLE} added to the lake's tables, and that a snapshot of the

@@ -140,7 +140,9 @@ final class FilterBuilder {
   }
 
   private DimensionValue parseValue(char[] text, int start, int end) {
-    if (type.kind() == ColumnType.Kind.TIMESTAMP && end > start && Ascii.toUpperCase(text[end - 1]) == 'Z') {
+    if (type.kind() == ColumnType.Kind.TIMESTAMP
+        && end > start
+        && Ascii.toUpperCase(text[end - 1]) == 'Z') {
       throw new IllegalArgumentException(
           "the dimension is a local time of the view's zone; write that time, without Z");
     }

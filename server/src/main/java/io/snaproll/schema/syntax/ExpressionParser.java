@@ -465,7 +465,9 @@ public final class ExpressionParser {
           call.getSource().toString());
     }
     if (!tokens.acceptAll("filter", "(", "where")) {
-      return function == Operator.UPPER || function == Operator.LOWER ? markCaseMapping(call) : call;
+      return function == Operator.UPPER || function == Operator.LOWER
+          ? markCaseMapping(call)
+          : call;
     }
     Expression condition = parseExpression();
     tokens.expect(")");

@@ -170,6 +170,9 @@ final class FormulaSql {
     THEN %s(_text) ELSE translate(_text, '%s', '%s') END)[1]\
     """
         .formatted(
-            format(mapped.text()), mapped.mapping().isUpper() ? "upper" : "lower", sources, mapped.mapping().apply(sources));
+            format(mapped.text()),
+            mapped.mapping().isUpper() ? "upper" : "lower",
+            sources,
+            mapped.mapping().apply(sources));
   }
 }

@@ -19,12 +19,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
-import tools.jackson.core.json.JsonWriteFeature;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.core.json.JsonWriteFeature;
 
 /** A view has PostgreSQL's rows and column order for its text, or its DDL is refused. */
 class ViewDifferenceTest {

@@ -66,7 +66,8 @@ class DdlVersionTest {
 
   @Test
   void onlyNewViewsMapTheCaseOfAllScripts() throws IOException {
-    SchemaDefinition definition = SchemaDefinition.capture(TABLE + formatView("LOWER('ÄႠ𐐀') = 'äⴀ𐐨'"));
+    SchemaDefinition definition =
+        SchemaDefinition.capture(TABLE + formatView("LOWER('ÄႠ𐐀') = 'äⴀ𐐨'"));
     assertValue(definition.compile(), "UTC", "true");
     assertValue(compileAsVersion2(definition), "UTC", "false");
   }

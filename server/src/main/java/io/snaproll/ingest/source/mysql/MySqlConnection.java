@@ -19,11 +19,11 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
-import java.security.cert.CertificateException;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocket;
 
@@ -180,7 +180,9 @@ final class MySqlConnection implements AutoCloseable {
       return socket;
     }
     if (!isOffered) {
-      throw new IOException("the server does not offer TLS, which sslMode=%s requires; enable it, or set sslMode=DISABLED".formatted(mode));
+      throw new IOException(
+          "the server does not offer TLS, which sslMode=%s requires; enable it, or set sslMode=DISABLED"
+              .formatted(mode));
     }
     SSLRequestCommand request = new SSLRequestCommand();
     request.setCollation(greeting.getServerCollation());

@@ -216,7 +216,8 @@ final class MySqlUrl {
     if (getBoolean("verifyServerCertificate", properties.containsKey(TRUST_STORE + "Url"))) {
       return SSLMode.VERIFY_CA;
     }
-    if (!properties.containsKey("verifyServerCertificate") && !Hosts.isLoopback(address.getHost())) {
+    if (!properties.containsKey("verifyServerCertificate")
+        && !Hosts.isLoopback(address.getHost())) {
       return SSLMode.VERIFY_IDENTITY;
     }
     return getBoolean("requireSSL", false) ? SSLMode.REQUIRED : SSLMode.PREFERRED;
