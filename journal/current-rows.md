@@ -87,7 +87,7 @@ from one client, and every answer had the count or the sum that DuckDB computed 
 | Discard the rows at all snapshots, and build them again | Chosen |
 
 The entry that starts the erasure also replaces the views, so no bucket retracts a row with other values than it added. The new backfill waits until the events are rewritten. The checkpoint of a pin or tag is written again without
-the discarded tables, and names the schema version that a reader must know, or a lagging node would answer with no rows. The price is that tags lose their rows, and that queries get 503 meanwhile.
+the discarded tables, and names the schema version that a reader must know, or a lagging node would answer with no rows. The price is that queries get 503 meanwhile, and that a tag's rows must be [computed again](erasure-discards-tagged-rows.md).
 
 ## Iceberg
 

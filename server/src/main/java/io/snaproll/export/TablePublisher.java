@@ -10,6 +10,7 @@ import io.snaproll.export.RowReader.TableState;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
+import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.datafile.RowFileWriter;
 import io.snaproll.lake.iceberg.CurrentTable;
@@ -112,17 +113,21 @@ final class TablePublisher {
   }
 
   /**
-   * Leaves out a snapshot that has no current rows, or has them by another time column. Returns
-   * false if it cannot be read yet, as while it is rebuilt.
+   * Leaves out a snapshot that has no current rows, has them by another time column, or precedes an
+   * erasure. Returns false if it cannot be read yet, as while it is rebuilt.
    */
   private boolean tryExportTag(long snapshotId, Map<Long, SnapshotDays> daysBySnapshotId)
       throws IOException {
+    if (hasDiscardedRows(snapshotId)) {
+      return true;
+    }
     try {
       TableState state = taggedStates.get(snapshotId);
       if (state == null) {
         state = context.reader.readState(rows.name(), "snapshot=" + snapshotId);
       }
       if (snapshotId > 0
+          && !hasDiscardedRows(snapshotId)
           && findTimeFieldId(state.rows()) == findTimeFieldId(rows)
           && state.rows().tables().getFirst().id() == rows.tables().getFirst().id()) {
         daysBySnapshotId.put(snapshotId, exportDays(state, () -> {}));
@@ -139,6 +144,15 @@ final class TablePublisher {
       }
       return false;
     }
+  }
+
+  private boolean hasDiscardedRows(long snapshotId) {
+    SchemaCatalog.Versions versions = context.lake.catalog().getVersions();
+    return versions
+        .findSchema(snapshotId)
+        .findView(rows.name())
+        .filter(view -> versions.isDiscarded(view, snapshotId))
+        .isPresent();
   }
 
   private static int findTimeFieldId(View view) {

@@ -67,7 +67,12 @@ public final class SchemaCatalog {
       return findSchema(snapshotId).withoutDiscardedViews(getLatest());
     }
 
-    /** Returns the views of current rows that no snapshot has any longer, not even a tagged one. */
+    /** Returns whether {@code view}, of {@code snapshotId}, is one that no checkpoint keeps. */
+    public boolean isDiscarded(View view, long snapshotId) {
+      return findSchema(snapshotId).listDiscardedViewIds(getLatest()).contains(view.id());
+    }
+
+    /** Returns the views of current rows that no checkpoint keeps, not even that of a tag. */
     public Set<Integer> listDiscardedViewIds() {
       return schemas.stream()
           .flatMap(schema -> schema.listDiscardedViewIds(getLatest()).stream())
@@ -132,7 +137,7 @@ public final class SchemaCatalog {
     return readSchemas.computeIfAbsent(
         new ReadVersion(current.history().findVersion(snapshotId), latest.version(), isHeld),
         _ -> {
-          Schema original = current.findShardSchema(snapshotId);
+          Schema original = current.findSchema(snapshotId);
           Schema readable = isHeld ? original : original.retainViewsOf(latest);
           return latest.hasNamedViewsOf(readable)
               ? latest

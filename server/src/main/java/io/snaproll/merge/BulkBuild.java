@@ -1,5 +1,6 @@
 package io.snaproll.merge;
 
+import io.snaproll.cluster.LogFollower;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.datafile.EventRange;
@@ -7,6 +8,7 @@ import io.snaproll.lake.datafile.TableScan;
 import io.snaproll.merge.index.PartitionedEntries;
 import io.snaproll.merge.index.SortedEntries;
 import io.snaproll.runtime.Environment;
+import io.snaproll.runtime.FailureLog;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
 import java.io.IOException;
@@ -22,6 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,10 +49,30 @@ final class BulkBuild {
     void accept(int bucketId, SortedEntries entries, BulkCodecs codecs) throws IOException;
   }
 
-  private final MergeContext context;
+  /** {@code executor} has {@link #computeThreadCount} threads. */
+  record Context(
+      Environment environment,
+      Lake lake,
+      LogFollower log,
+      FailureLog failureLog,
+      Executor executor,
+      Executor coordinator) {
+    Context(MergeContext context) {
+      this(
+          context.environment(),
+          context.lake(),
+          context.log(),
+          context.failureLog(),
+          context.bulkExecutor(),
+          context.coordinator());
+    }
+  }
+
+  private final Context context;
   private final Lake lake;
   private final Executor executor;
   private final long snapshotId;
+  private final Predicate<Table> isIncluded;
   private final BucketConsumer bucketConsumer;
   private final Consumer<@Nullable IOException> endListener;
   private final long partitionBytes;
@@ -64,17 +87,19 @@ final class BulkBuild {
 
   /** {@code endListener} runs on the coordinator once no task runs, with the failure if any. */
   BulkBuild(
-      MergeContext context,
+      Context context,
       long snapshotId,
+      Predicate<Table> isIncluded,
       List<Integer> bucketIds,
       BucketConsumer bucketConsumer,
       Consumer<@Nullable IOException> endListener) {
     this.context = context;
     this.snapshotId = snapshotId;
+    this.isIncluded = isIncluded;
     this.bucketConsumer = bucketConsumer;
     this.endListener = endListener;
     lake = context.lake();
-    executor = context.bulkExecutor();
+    executor = context.executor();
     partitionBytes =
         Math.min(lake.thresholds().replicaBytes(), context.environment().heapBytes() / 256);
     long bucketBytes =
@@ -148,7 +173,8 @@ final class BulkBuild {
     } catch (IOException e) {
       recordFailure(e);
     }
-    List<Integer> tableIds = codecs.listTables().stream().map(Table::id).toList();
+    List<Integer> tableIds =
+        codecs.listTables().stream().filter(isIncluded).map(Table::id).toList();
     TableScan scan = new TableScan(lake, context.log()::getState, tableIds);
     int taskCount = computeThreadCount(context.environment());
     runningTaskCount.set(taskCount);

@@ -88,8 +88,9 @@ final class KeyGeneration {
     due.forEach(bucket -> bucket.setBuilding(true));
     build =
         new BulkBuild(
-            context,
+            new BulkBuild.Context(context),
             generation.id(),
+            _ -> true,
             bucketIds,
             (bucketId, entries, _) -> factory.createInBulk(bucketId, generation.id(), entries),
             failure -> finishBuild(due, failure));

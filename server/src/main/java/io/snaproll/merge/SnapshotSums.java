@@ -35,6 +35,11 @@ public record SnapshotSums(Lake lake, long snapshotId) {
 
   private static final long MAX_CODEC_BYTES = 8 << 20;
 
+  /** Takes the chunks of one bucket in their order. */
+  interface ChunkConsumer {
+    void accept(int chunkIndex, boolean isLast, byte[] changes) throws IOException;
+  }
+
   private record Target(View view, Projection projection, Contribution contribution) {}
 
   /**
@@ -93,14 +98,27 @@ public record SnapshotSums(Lake lake, long snapshotId) {
 
   /** The cuts depend on the rows alone, so another builder continues what one has left. */
   void writeBucket(int bucketId, SortedEntries entries, BulkCodecs codecs) throws IOException {
-    Schema schema = lake.catalog().getVersions().findShardSchema(snapshotId);
+    sumBucket(
+        bucketId,
+        entries,
+        codecs,
+        lake.catalog().getVersions().findShardSchema(snapshotId).views(),
+        (chunkIndex, isLast, changes) -> writeChunk(bucketId, chunkIndex, isLast, changes));
+  }
+
+  void sumBucket(
+      int bucketId,
+      SortedEntries entries,
+      BulkCodecs codecs,
+      List<View> views,
+      ChunkConsumer output)
+      throws IOException {
+    Schema schema = lake.catalog().getVersions().findSchema(snapshotId);
     Target[][] targetsByTableId = new Target[schema.tables().size()][];
     schema
         .tables()
-        .forEach(
-            table ->
-                targetsByTableId[table.id()] = createTargets(schema.viewsOf(table), table.id()));
-    RowScan rows = openScan(bucketId, entries, codecs, schema);
+        .forEach(table -> targetsByTableId[table.id()] = createTargets(views, table.id()));
+    RowScan rows = openScan(bucketId, entries, codecs, schema, views);
     ChangeWriter changes = new ChangeWriter(lake.config().shardCount());
     long maxChunkBytes = CHUNK_SIZE_FACTOR * lake.thresholds().chunkBytes();
     int chunkIndex = 0;
@@ -111,11 +129,11 @@ public record SnapshotSums(Lake lake, long snapshotId) {
         }
         target.contribution().releaseTexts();
         if (changes.getSumBytes() + changes.getKeyBytes() >= maxChunkBytes) {
-          writeChunk(bucketId, chunkIndex++, false, changes.finish());
+          output.accept(chunkIndex++, false, changes.finish());
         }
       }
     }
-    writeChunk(bucketId, chunkIndex, true, changes.finish());
+    output.accept(chunkIndex, true, changes.finish());
   }
 
   private static Target[] createTargets(List<View> views, int tableId) {
@@ -127,7 +145,8 @@ public record SnapshotSums(Lake lake, long snapshotId) {
     return targets.toArray(Target[]::new);
   }
 
-  private RowScan openScan(int bucketId, SortedEntries entries, BulkCodecs codecs, Schema schema)
+  private RowScan openScan(
+      int bucketId, SortedEntries entries, BulkCodecs codecs, Schema schema, List<View> views)
       throws IOException {
     RowCodecCache codecCache = new RowCodecCache(codecs::findEntry, MAX_CODEC_BYTES);
     codecCache.setTables(schema.tables());
@@ -140,7 +159,7 @@ public record SnapshotSums(Lake lake, long snapshotId) {
         codecCache,
         schema,
         KeyRange.ofBucket(lake.getBucketLayout(), bucketId, snapshotId),
-        new BucketBackfills.Scan(schema.views(), RankRange.ALL));
+        new BucketBackfills.Scan(views, RankRange.ALL));
   }
 
   private void writeChunk(int bucketId, int chunkIndex, boolean isLast, byte[] changes)

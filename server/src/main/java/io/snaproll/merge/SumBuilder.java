@@ -87,7 +87,14 @@ final class SumBuilder {
       snapshotId = sums.snapshotId();
       bucketIds = missingIds;
       reportedPercent = 0;
-      build = new BulkBuild(context, snapshotId, bucketIds, sums::writeBucket, this::finishBuild);
+      build =
+          new BulkBuild(
+              new BulkBuild.Context(context),
+              snapshotId,
+              _ -> true,
+              bucketIds,
+              sums::writeBucket,
+              this::finishBuild);
       build.start();
     }
   }

@@ -17,7 +17,6 @@ import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Launcher;
 import io.snaproll.acceptance.harness.Node;
-import io.snaproll.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -113,18 +112,41 @@ class EraseAfterChangesTest {
   }
 
   @Test
-  @ExpectedFailure("the current rows at the tag")
   void tagKeepsItsCurrentRowsWithoutTheErasedValue() {
     enableCurrentRows();
+    String otherEmail = "Tq7Lm2XvB9sK@example.com";
     commitBuyer("first", EMAIL);
+    commitBuyer("second", otherEmail);
     client.sendWithRetries("PUT", "/v1/tags/close", "{}").requireStatus(201);
+    commitBuyer("later", "later@example.com");
 
     eraseEmail();
 
-    assertThat(client.queryRollup("orders?tag=close").body())
+    assertThat(readTaggedEmails())
         .as("the current rows at the tag")
-        .contains("[[\"first\",")
-        .doesNotContain(EMAIL);
+        .isEqualTo(formatJson("[['first',null],['second','%s']]", otherEmail));
+    String batch =
+        formatJson(
+            "{'tag':'close','queries':['%1$s=currency','orders?group_by=order_id','%1$s=seller_id,currency']}",
+            "seller_daily_revenue?seller_id=1&group_by");
+    assertThat(client.sendWithRetries("POST", "/v1/queries", batch).body())
+        .containsSubsequence("[[\"USD\",", formatJson("[['first'],['second']]"), "[[1,");
+    assertThat(cluster.runVerify("--tag=close", "--view=orders").exitCode()).isZero();
+
+    String erasure = formatJson("{'table':'orders','columns':['email'],'keys':[['second']]}");
+    client.sendWithRetries("POST", "/v1/erasure", erasure).requireStatus(200);
+
+    assertThat(readTaggedEmails()).isEqualTo(formatJson("[['first',null],['second',null]]"));
+    commitUntil(
+        () ->
+            ValueSearch.listFilesWithText(cluster.getNode(0).getDataDirectory(), otherEmail)
+                .isEmpty());
+  }
+
+  private String readTaggedEmails() {
+    String query = "orders?tag=close&group_by=order_id,email";
+    waitUntil("the rows are computed", () -> client.queryRollup(query).status() != 503);
+    return client.queryRollup(query).requireStatus(200).getRows();
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.snaproll.acceptance.harness.Launcher;
 import io.snaproll.acceptance.harness.Node;
 import io.snaproll.acceptance.harness.Response;
 import io.snaproll.acceptance.rows.OrderModel.Order;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -222,7 +223,8 @@ class CurrentRowsTest {
           .containsExactlyInAnyOrder("1,1.25,None,9", "2,-2.50,nörd,9", "3,None,None,4");
       assertThat(client.queryRollup("notes?seller_id=7&group_by=id,tag").getRows())
           .isEqualTo(formatJson("[[1,null],[2,'nörd']]"));
-      client.queryRollup("notes?tag=before").requireStatus(404);
+      assertThat(client.sendWithRetries("GET", "/v1/rollups/notes?tag=before", "").getRows())
+          .isEqualTo(formatJson("[[1,1,7,'1969-12-31',1.25,null],[2,1,7,null,-2.50,'nörd']]"));
       cluster.killAllNodes();
       Directories.deleteDirectory(cluster.getNode(0).getDataDirectory());
       cluster.startAllNodes();
@@ -234,6 +236,33 @@ class CurrentRowsTest {
       waitUntil(
           "the Iceberg table is deleted",
           () -> Directories.listFiles(iceberg.tableDirectory()).isEmpty());
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the references after the erasure")
+  void icebergKeepsATagFromBeforeAnErasure() {
+    try (Cluster cluster = configureCluster().addNodes(1).startCluster()) {
+      ApiClient client = cluster.getClient(0);
+      IcebergScan iceberg = openIceberg(cluster, "orders");
+      changeSchema(client, "ALTER TABLE orders ADD COLUMN email VARCHAR; " + ENABLE_DDL);
+      waitUntilReadable(client, "orders?limit=1");
+      model.commitEvents(client, 10);
+      client.sendWithRetries("PUT", "/v1/tags/before", "{}").requireStatus(201);
+      iceberg.waitForMetadata("the tag", metadata -> metadata.path("refs").has("before"));
+
+      String erasure = formatJson("{'table':'orders','columns':['email'],'keys':[['absent']]}");
+      client.sendWithRetries("POST", "/v1/erasure", erasure).requireStatus(200);
+      iceberg.waitUntilPublished(model.commitEvents(client, 10));
+
+      iceberg.waitForMetadata(
+          "a version",
+          metadata -> {
+            assertThat(metadata.path("refs").propertyNames())
+                .as("the references after the erasure")
+                .contains("before");
+            return true;
+          });
     }
   }
 

@@ -16,6 +16,7 @@ import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SliceIndex;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.replica.ArchivedShards;
+import io.snaproll.rollup.replica.RecomputedRows;
 import io.snaproll.rollup.replica.ServedShards;
 import io.snaproll.rollup.replica.ShardReplicator;
 import io.snaproll.rollup.segment.MissingExtentException;
@@ -25,6 +26,7 @@ import io.snaproll.runtime.RequestContext;
 import io.snaproll.runtime.WorkLimits;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -44,6 +46,7 @@ final class LocalReader {
   private final Member self;
   private final ShardReplicator replicator;
   private final ArchivedShards archivedShards;
+  private final RecomputedRows recomputedRows;
   private final ScanPool scanPool;
   private final CoarseTimer timer;
 
@@ -53,6 +56,7 @@ final class LocalReader {
       Member self,
       ShardReplicator replicator,
       ArchivedShards archivedShards,
+      RecomputedRows recomputedRows,
       ScanPool scanPool,
       CoarseTimer timer) {
     this.environment = environment;
@@ -60,6 +64,7 @@ final class LocalReader {
     this.self = self;
     this.replicator = replicator;
     this.archivedShards = archivedShards;
+    this.recomputedRows = recomputedRows;
     this.scanPool = scanPool;
     this.timer = timer;
   }
@@ -150,6 +155,9 @@ final class LocalReader {
                       ? scanShards(parts, shards, sets, snapshotId, context)
                       : CompletableFuture.failedFuture(failure));
     }
+    if (queries.stream().anyMatch(query -> recomputedRows.isDiscarded(query.view(), snapshotId))) {
+      return readDiscardedRows(parts, served, snapshotId, context);
+    }
     List<CompletableFuture<@Nullable Shard>> loads = new ArrayList<>();
     for (Shard shard : shards) {
       loads.add(archivedShards.prepareShard(shard, queries, filters, snapshotId));
@@ -171,6 +179,47 @@ final class LocalReader {
               return scanShards(
                   parts, loaded, selectShards(served, loaded, parts), snapshotId, context);
             });
+  }
+
+  /** Reads those of {@code parts} whose views an erasure has discarded, and then the others. */
+  private CompletableFuture<List<QueryPart.Result>> readDiscardedRows(
+      List<QueryPart> parts, ServedShards served, long snapshotId, RequestContext context) {
+    List<QueryPart> rowParts = new ArrayList<>();
+    List<QueryPart> otherParts = new ArrayList<>();
+    BitSet rowPartIndexes = new BitSet();
+    for (int i = 0; i < parts.size(); i++) {
+      rowPartIndexes.set(i, recomputedRows.isDiscarded(parts.get(i).query().view(), snapshotId));
+      (rowPartIndexes.get(i) ? rowParts : otherParts).add(parts.get(i));
+    }
+    List<Shard> shards;
+    try {
+      shards =
+          recomputedRows.findShards(
+              QueryPart.collectShardIds(rowParts),
+              Lists.transform(rowParts, part -> part.query().createSeriesFilter()),
+              snapshotId);
+    } catch (RequestException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    if (shards == null) {
+      return retryAfterDelay(parts, snapshotId, context);
+    }
+    var rowRead =
+        scanShards(rowParts, shards, selectShards(served, shards, rowParts), snapshotId, context);
+    return otherParts.isEmpty()
+        ? rowRead
+        : rowRead.thenCompose(
+            rowResults ->
+                readApplied(otherParts, snapshotId, context)
+                    .thenApply(others -> interleaveResults(rowPartIndexes, rowResults, others)));
+  }
+
+  private static List<QueryPart.Result> interleaveResults(
+      BitSet firstIndexes, List<QueryPart.Result> first, List<QueryPart.Result> second) {
+    List<QueryPart.Result> results = new ArrayList<>(second);
+    Iterator<QueryPart.Result> firstResults = first.iterator();
+    firstIndexes.stream().forEachOrdered(index -> results.add(index, firstResults.next()));
+    return results;
   }
 
   /**

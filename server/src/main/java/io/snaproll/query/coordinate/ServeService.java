@@ -23,6 +23,7 @@ import io.snaproll.rollup.replica.ArchivedShards;
 import io.snaproll.rollup.replica.CheckpointCatalog;
 import io.snaproll.rollup.replica.Checkpointer;
 import io.snaproll.rollup.replica.DiskReserve;
+import io.snaproll.rollup.replica.RecomputedRows;
 import io.snaproll.rollup.replica.RollupMemory;
 import io.snaproll.rollup.replica.RollupStorage;
 import io.snaproll.rollup.replica.SegmentPrefetcher;
@@ -134,9 +135,15 @@ public final class ServeService {
     ScanPool scanPool = new ScanPool(cluster.environment());
     ArchivedShards archivedShards =
         new ArchivedShards(cluster.environment(), cluster.lake(), catalog, checkpointer);
+    RecomputedRows recomputedRows = new RecomputedRows(replicator, diskReserve);
     prefetcher =
         new SegmentPrefetcher(
-            cluster.environment(), catalog, replicator, archivedShards, diskReserve);
+            cluster.environment(),
+            catalog,
+            replicator,
+            archivedShards,
+            recomputedRows,
+            diskReserve);
     CoarseTimer timer = new CoarseTimer(cluster.environment());
     LocalReader localReader =
         new LocalReader(
@@ -145,6 +152,7 @@ public final class ServeService {
             cluster.self(),
             replicator,
             archivedShards,
+            recomputedRows,
             scanPool,
             timer);
     readContext =

@@ -6,6 +6,7 @@ import io.snaproll.common.CorruptDataException;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Lake;
+import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.query.plan.Query;
 import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.Shard;
@@ -211,7 +212,12 @@ public final class ArchivedShards {
         return null;
       }
       // Under an earlier schema, a view that the checkpoint lacks would seem empty.
-      Schema schema = lake.catalog().getVersions().schemas().get(checkpoint.schemaVersion());
+      SchemaCatalog.Versions versions = lake.catalog().getVersions();
+      Schema schema =
+          versions
+              .schemas()
+              .get(checkpoint.schemaVersion())
+              .withoutDiscardedViews(versions.getLatest());
       Shard shard =
           ShardLoader.mapShard(
               schema,

@@ -25,6 +25,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -192,9 +193,10 @@ final class CheckpointWriter {
 
   /** Replaces local segments of a snapshot by their sum, or by none if that is empty. */
   List<SegmentReference> mergeLocalSegments(
-      int shardId, List<SegmentReference> inputs, long snapshotId) throws IOException {
+      Schema schema, int shardId, List<SegmentReference> inputs, long snapshotId)
+      throws IOException {
     Draft draft = new Draft(shardId, snapshotId, inputs);
-    draft.mergeSegments(0, inputs.size(), snapshotId);
+    draft.mergeSegments(() -> schema, 0, inputs.size(), snapshotId);
     for (SegmentReference input : inputs) {
       segments.deleteSegment(input);
     }
@@ -406,6 +408,11 @@ final class CheckpointWriter {
      * Replaces the segments from index {@code from} up to {@code to} by their sum at a snapshot.
      */
     void mergeSegments(int from, int to, long lastSnapshotId) throws IOException {
+      mergeSegments(CheckpointWriter.this::getSchema, from, to, lastSnapshotId);
+    }
+
+    void mergeSegments(Supplier<Schema> schemas, int from, int to, long lastSnapshotId)
+        throws IOException {
       try (Arena arena = Arena.ofConfined()) {
         List<Segment> inputs = new ArrayList<>();
         for (SegmentReference reference : chain.subList(from, to)) {
@@ -413,9 +420,10 @@ final class CheckpointWriter {
         }
         List<SegmentReference> merged =
             createSegment(
-                lastSnapshotId, writer -> ShardEncoder.mergeSegments(getSchema(), inputs, writer));
+                lastSnapshotId,
+                writer -> ShardEncoder.mergeSegments(schemas.get(), inputs, writer));
         if (chain.get(to - 1).lastSnapshotId() <= lastSnapshotId
-            && !ShardEncoder.haveEqualSums(getSchema(), chain.subList(from, to), merged)) {
+            && !ShardEncoder.haveEqualSums(schemas.get(), chain.subList(from, to), merged)) {
           throw new CorruptDataException(
               "a merge of segments of shard_id=%d changed their digest".formatted(shardId));
         }

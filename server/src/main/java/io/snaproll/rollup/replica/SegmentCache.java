@@ -123,13 +123,17 @@ final class SegmentCache {
 
   /** Opens segments for queries, which may outlive any owner, so the collector unmaps them. */
   List<Segment> openShared(Checkpoint checkpoint) throws IOException {
+    return openShared(checkpoint.shardId(), checkpoint.segments());
+  }
+
+  List<Segment> openShared(int shardId, List<SegmentReference> chain) throws IOException {
     List<Segment> segments = new ArrayList<>();
-    for (SegmentReference reference : checkpoint.segments()) {
+    for (SegmentReference reference : chain) {
       recordUse(reference);
       Segment segment = sharedSegments.get(getPath(reference.key()));
       if (segment == null) {
         limitMappings();
-        segment = openSegment(checkpoint.shardId(), reference, Arena.ofAuto());
+        segment = openSegment(shardId, reference, Arena.ofAuto());
         sharedSegments.put(getPath(reference.key()), segment);
       }
       segments.add(segment);

@@ -48,6 +48,7 @@ public final class SegmentPrefetcher {
   private final SegmentCache segments;
   private final ShardReplicator replicator;
   private final ArchivedShards archivedShards;
+  private final RecomputedRows recomputedRows;
   private final DiskReserve diskReserve;
   private final FailureLog failureLog;
   private final Map<Integer, List<SegmentReference>> fetchedChains = new ConcurrentHashMap<>();
@@ -57,6 +58,7 @@ public final class SegmentPrefetcher {
       CheckpointCatalog catalog,
       ShardReplicator replicator,
       ArchivedShards archivedShards,
+      RecomputedRows recomputedRows,
       DiskReserve diskReserve) {
     this.environment = environment;
     this.diskReserve = diskReserve;
@@ -65,6 +67,7 @@ public final class SegmentPrefetcher {
     segments = catalog.getSegments();
     this.replicator = replicator;
     this.archivedShards = archivedShards;
+    this.recomputedRows = recomputedRows;
   }
 
   /** {@code isRefreshDue} decides in each interval whether to fetch the newest checkpoints. */
@@ -131,6 +134,7 @@ public final class SegmentPrefetcher {
     fetchedChains.values().forEach(chain -> chain.forEach(segments::recordUse));
     replicator.getServed().listShards().forEach(segments::recordUse);
     archivedShards.listShards().forEach(segments::recordUse);
+    recomputedRows.recordUses();
   }
 
   private void fetchBases() {

@@ -19,7 +19,9 @@ import io.snaproll.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +57,8 @@ final class SnapshotSpill {
   private final long maxAppliedBytes;
   private final List<Shard> shards;
   private final @Nullable SpilledChanges[] changesByShardId;
-  private final List<Shard> newShards = new ArrayList<>();
+  private final List<Shard> newShards = new CopyOnWriteArrayList<>();
+  private final boolean isLocal;
   private @Nullable Exception failure;
   private volatile boolean cancelled;
 
@@ -66,12 +69,35 @@ final class SnapshotSpill {
       long previousId,
       long snapshotId,
       long maxAppliedBytes) {
+    this(context, context.getSchema(), shards, previousId, snapshotId, maxAppliedBytes, false);
+  }
+
+  /**
+   * Creates a spill whose chunks take empty shards of {@code schema} to the target of {@code
+   * context}. It writes no checkpoint, so the new shards have only local segments.
+   */
+  static SnapshotSpill createLocal(ShardReplay.Context context, Schema schema, BitSet shardIds) {
+    List<Shard> shards =
+        shardIds.stream().mapToObj(id -> ShardLoader.createOverlayShard(schema, id)).toList();
+    return new SnapshotSpill(
+        context, schema, shards, 0, context.targetId(), context.memory().getRebuildBytes(), true);
+  }
+
+  private SnapshotSpill(
+      ShardReplay.Context context,
+      Schema schema,
+      List<Shard> shards,
+      long previousId,
+      long snapshotId,
+      long maxAppliedBytes,
+      boolean isLocal) {
     this.context = context;
+    this.schema = schema;
+    this.isLocal = isLocal;
     this.previousId = previousId;
     this.snapshotId = snapshotId;
     this.maxAppliedBytes = maxAppliedBytes;
     catalog = context.catalog();
-    schema = context.getSchema();
     writer = context.createWriter(() -> cancelled);
     this.shards = shards;
     changesByShardId = new SpilledChanges[context.lake().config().shardCount()];
@@ -152,7 +178,7 @@ final class SnapshotSpill {
     List<Run> inputs = runs.subList(Math.max(0, runs.size() - FAN_IN), runs.size());
     int level = inputs.getFirst().level() + 1;
     List<SegmentReference> merged =
-        writer.mergeLocalSegments(shardId, listSegments(inputs), snapshotId);
+        writer.mergeLocalSegments(getShardSchema(), shardId, listSegments(inputs), snapshotId);
     inputs.clear();
     merged.forEach(segment -> runs.add(new Run(level, segment)));
   }
@@ -162,18 +188,28 @@ final class SnapshotSpill {
     while (runs.size() > 1) {
       mergeLastRuns(previous.shardId(), runs);
     }
-    Retention retention = context.log().getState().getRetention();
-    Checkpoint checkpoint =
-        writer.writeSuccessor(previous, previousId, snapshotId, listSegments(runs), retention);
-    // The previous shard may have been replayed for a held snapshot that the lake has lost.
-    var _ = writer.coverHolds(previous, retention);
-    List<Segment> segments = catalog.getSegments().openShared(checkpoint);
+    List<SegmentReference> chain =
+        isLocal ? listSegments(runs) : writeCheckpoint(previous, runs).segments();
+    List<Segment> segments = catalog.getSegments().openShared(previous.shardId(), chain);
     for (Segment segment : segments) {
       segment.loadAll();
     }
     // Copying its tables to the heap would delay the snapshot, so that follows once it is served.
     return ShardLoader.mapShard(
-        context.getSchema(), previous.shardId(), snapshotId, snapshotId, segments);
+        getShardSchema(), previous.shardId(), snapshotId, snapshotId, segments);
+  }
+
+  private Checkpoint writeCheckpoint(Shard previous, List<Run> runs) throws IOException {
+    Retention retention = context.log().getState().getRetention();
+    Checkpoint checkpoint =
+        writer.writeSuccessor(previous, previousId, snapshotId, listSegments(runs), retention);
+    // The previous shard may have been replayed for a held snapshot that the lake has lost.
+    var _ = writer.coverHolds(previous, retention);
+    return checkpoint;
+  }
+
+  private Schema getShardSchema() {
+    return isLocal ? schema : context.getSchema();
   }
 
   private static List<SegmentReference> listSegments(List<Run> runs) {

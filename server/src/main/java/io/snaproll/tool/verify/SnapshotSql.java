@@ -80,12 +80,14 @@ public final class SnapshotSql {
     return lake.catalog().getVersions().findSchema(snapshotId);
   }
 
+  boolean isHeld() {
+    return Stream.concat(manifest.pins().stream(), manifest.tags().stream())
+        .anyMatch(hold -> hold.snapshotId() == snapshotId);
+  }
+
   /** Returns the views that a cluster answers for at the snapshot. */
   List<View> listReadableViews() {
-    boolean isHeld =
-        Stream.concat(manifest.pins().stream(), manifest.tags().stream())
-            .anyMatch(hold -> hold.snapshotId() == snapshotId);
-    Schema schema = lake.catalog().findReadSchema(snapshotId, isHeld);
+    Schema schema = lake.catalog().findReadSchema(snapshotId, isHeld());
     Sources sources = manifest.sources();
     return lake.catalog().getVersions().listReadyViews(schema, snapshotId).stream()
         .filter(view -> sources == null || sources.findGap(view, snapshotId) == null)

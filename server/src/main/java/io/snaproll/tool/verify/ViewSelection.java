@@ -29,7 +29,10 @@ final class ViewSelection {
   ViewSelection(
       Lake lake, SnapshotSql snapshot, long snapshotId, List<String> viewNames, PrintWriter log)
       throws IOException {
-    Schema schema = snapshot.getSchema().withoutDiscardedViews(lake.schema());
+    Schema schema =
+        snapshot.isHeld()
+            ? snapshot.getSchema()
+            : snapshot.getSchema().withoutDiscardedViews(lake.schema());
     List<View> readableViews = snapshot.listReadableViews();
     List<String> readableNames = readableViews.stream().map(View::name).toList();
     for (String name : viewNames) {
