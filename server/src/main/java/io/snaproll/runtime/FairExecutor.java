@@ -36,6 +36,7 @@ public final class FairExecutor {
   private static final double MAX_CHEAP_CPU_MILLIS = 4;
   private static final double LAST_TASK_WEIGHT = 0.25;
   private static final long MAX_PAUSE_MILLIS = 500;
+  private static final ThreadLocal<Long> TAKEN_CPU_MILLIS = ThreadLocal.withInitial(() -> 0L);
 
   private static final class Owner {
     final String name;
@@ -146,10 +147,9 @@ public final class FairExecutor {
     owner.runningCount++;
     return () -> {
       long startMillis = environment.monotonicMillis();
-      long startCpuMillis = environment.threadCpuMillis();
       task.run();
-      long cpuMillis = environment.threadCpuMillis() - startCpuMillis;
       long durationMillis = environment.monotonicMillis() - startMillis;
+      long cpuMillis = Math.min(durationMillis, takeCpuMillis());
       long pauseMillis = computePauseMillis(durationMillis, cpuMillis);
       Runnable finish =
           () -> {
@@ -162,6 +162,14 @@ public final class FairExecutor {
         finish.run();
       }
     };
+  }
+
+  /** Returns the calling thread's processor time since the end of its previous task. */
+  private long takeCpuMillis() {
+    long totalMillis = environment.threadCpuMillis();
+    long cpuMillis = totalMillis - TAKEN_CPU_MILLIS.get();
+    TAKEN_CPU_MILLIS.set(totalMillis);
+    return Math.max(0, cpuMillis);
   }
 
   /** A task that pauses counts as running, so all threads together work at the load limit. */
