@@ -7,6 +7,7 @@ These files record the key design decisions: the problem, the options with their
 - [Speed results](speed-results.md)
 - [Where the normalized workload's time goes](normalized-time.md)
 - [The main job on 80 million events](large-history.md)
+- [Large exports, and the comparison of `verify`](large-exports.md)
 - [What limits the normalized tiles](tile-profile.md)
 - [The normalized workload and the Flink reference](normalized-workload.md)
 - [The baseline](baseline.md)
