@@ -3,6 +3,7 @@ package io.snaproll.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.snaproll.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -111,6 +112,17 @@ class SharedTableGrantTest {
     switchReplacements(true);
 
     assertThat(listOpenDimensions(versions.getLast())).containsExactly("seller_id", "region");
+  }
+
+  /** Nothing tells this grant from one that shows only a product's category. */
+  @Test
+  @ExpectedFailure("the dimensions that show any owner's costs")
+  void grantOfRelease4SharesNoTableWithAnOwner() {
+    replayChange(GRANT);
+
+    assertThat(listOpenDimensions(versions.getLast()))
+        .as("the dimensions that show any owner's costs")
+        .isEmpty();
   }
 
   @Test

@@ -5,8 +5,10 @@ import static io.snaproll.api.postgres.SqlNode.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.sql.Connection;
 import org.junit.jupiter.api.AutoClose;
@@ -39,6 +41,7 @@ class ColumnUnitTest {
       CREATE VIEW prices WITH (unit_column = 'currency') AS SELECT currency, cents, COUNT(*) AS n FROM entries GROUP BY 1, 2;
       CREATE VIEW price_totals WITH (unit_column = 'currency') AS SELECT currency, cents AS price, cents / 2 AS cents_per_count,
         seller_id + version + rate AS year, SUM(cents) AS cents FROM entries GROUP BY 1, 2, 3, 4;
+      CREATE VIEW coded_lines WITH (unit_column = 'currency') AS SELECT id, currency, cents AS cent_count FROM entries;
       CREATE VIEW entry_fees WITH (unit_column = 'currency') AS
         SELECT e.id, e.currency, e.cents, SUM(f.cents) AS fee_cents FROM entries e JOIN entries f USING (seller_id) GROUP BY 1;
       CREATE VIEW totals WITH (unit_column = 'currency') AS
@@ -113,6 +116,14 @@ class ColumnUnitTest {
   @Test
   void acceptsARateWithinOneUnit() {
     assertAcceptsView("SELECT seller_id, currency, ROUND(usd_cents / cents, 4) AS x FROM totals");
+  }
+
+  @Test
+  @ExpectedFailure("the refusal of the sum")
+  void refusesToMixAmountsThatAreNamedLikeACount() {
+    assertThat(catchThrowable(() -> query(connection, "SELECT SUM(cent_count) FROM coded_lines")))
+        .as("the refusal of the sum")
+        .isNotNull();
   }
 
   private static void assertAcceptsView(String select) {

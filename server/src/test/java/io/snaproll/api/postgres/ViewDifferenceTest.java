@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.snaproll.common.Json;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.schema.SchemaException;
+import io.snaproll.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -181,6 +182,26 @@ class ViewDifferenceTest {
               .containsExactlyInAnyOrderElementsOf(query(reference, selects.get(i)));
         }
       }
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the comparison of adjacent quotients")
+  void floorOfAQuotientBeyond53BitsEqualsPostgres() throws Exception {
+    String select = "SELECT FLOOR(n / 2) > FLOOR((n - 2) / 2) AS is_greater FROM numbers";
+    String row = "18014398509481986";
+    node.changeSchema(
+        "CREATE TABLE numbers (n BIGINT PRIMARY KEY, version INT NOT NULL) WITH (version_column ="
+            + " 'version'); CREATE VIEW halves AS "
+            + select);
+    node.commitEvents("numbers", "{\"n\": %s, \"version\": 1}".formatted(row));
+
+    try (Connection connection = node.connect();
+        Connection reference = postgres.connect("")) {
+      assertThat(query(connection, "SELECT * FROM halves"))
+          .as("the comparison of adjacent quotients")
+          .isEqualTo(
+              query(reference, "WITH numbers(n) AS (VALUES (%s)) %s".formatted(row, select)));
     }
   }
 

@@ -43,6 +43,7 @@ final class FakeDatabase {
   volatile Fault fault = () -> {};
   volatile Fault temporarySnapshotFault = () -> {};
   volatile Fault cleanupFault = () -> {};
+  volatile boolean hasAddedColumns = true;
   private int acknowledgedCount;
 
   synchronized Map<RowKey, Row> getRows() {
@@ -154,7 +155,9 @@ final class FakeDatabase {
 
     @Override
     public List<Integer> listMappedColumnIndexes(TableMapping mapping) {
-      return mapping.table().listVisibleColumnIndexes();
+      return mapping.table().listVisibleColumnIndexes().stream()
+          .filter(index -> hasAddedColumns || index < mapping.table().initialColumnCount())
+          .toList();
     }
 
     @Override

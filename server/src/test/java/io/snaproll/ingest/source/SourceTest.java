@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.source.FakeDatabase.Change;
 import io.snaproll.ingest.source.FakeDatabase.Row;
@@ -14,9 +15,11 @@ import io.snaproll.ingest.source.FakeDatabase.RowKey;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Erasure;
 import io.snaproll.lake.SourceState.AbsentRows;
+import io.snaproll.lake.SourceState.Phase;
 import io.snaproll.lake.SourceStep;
 import io.snaproll.lake.SourceVerification;
 import io.snaproll.node.NodeSourceLake;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -181,6 +184,46 @@ final class SourceTest {
       fixture.waitUntilEqual();
       assertThat(fixture.queryView("later", fixture.getLatestId())).isPresent();
     }
+  }
+
+  @Test
+  void copyStopsAtAMissingColumnThatAnEarlierCopyHasFound() throws Exception {
+    try (var fixture = startStreaming(SOURCE_DDL)) {
+      fixture.database.hasAddedColumns = false;
+      fixture.changeSchema("ALTER TABLE t0 ADD COLUMN extra BIGINT");
+      assertThat(resyncSource(fixture, false)).isEqualTo(Phase.STREAMING);
+      assertThat(resyncSource(fixture, true)).isEqualTo(Phase.STREAMING);
+
+      resyncSource(fixture, false);
+
+      assertThat(fixture.waitUntilStopped()).contains("has no column extra");
+    }
+  }
+
+  /** The empty list is the state that a copy of release 4 leaves. */
+  @Test
+  @ExpectedFailure("the phase after the resync")
+  void copyStopsAtAMissingColumnThatRelease4HasFound() throws Exception {
+    try (var fixture = startStreaming(SOURCE_DDL)) {
+      fixture.changeSchema("ALTER TABLE t0 ADD COLUMN extra BIGINT");
+      resyncSource(fixture, true);
+      fixture.proposeStep(
+          new SourceStep.RecordColumns(fixture.getState().claim().epoch(), Map.of()));
+
+      assertThat(resyncSource(fixture, false))
+          .as("the phase after the resync")
+          .isNotEqualTo(Phase.STREAMING);
+    }
+  }
+
+  /** Returns the phase in which the copy ends. */
+  @CanIgnoreReturnValue
+  private static Phase resyncSource(SourceFixture fixture, boolean hasAddedColumns)
+      throws Exception {
+    fixture.database.hasAddedColumns = hasAddedColumns;
+    fixture.proposeStep(new SourceStep.RequestResync(AbsentRows.DEFAULT));
+    waitUntil(() -> fixture.getState().phase() != Phase.COPYING, TIMEOUT);
+    return fixture.getState().phase();
   }
 
   @Test
