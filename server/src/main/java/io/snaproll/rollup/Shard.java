@@ -59,6 +59,9 @@ public final class Shard {
    */
   private volatile @Nullable TableSlot[] tables;
 
+  /** By table id, the recent reads. Readers race for an element, so it may miss some. */
+  private volatile int[] readCounts;
+
   private final List<TableQueue> tableQueues = new CopyOnWriteArrayList<>();
   private boolean applying;
   private long createdTableCount;
@@ -77,6 +80,7 @@ public final class Shard {
     this.shardId = shardId;
     this.schema = schema;
     tables = loadTables(schema, tableFactory);
+    readCounts = new int[tables.length];
     state = new State(snapshotId, oldestSnapshotId, new long[0]);
   }
 
@@ -152,6 +156,7 @@ public final class Shard {
     if (latest.version() > schema.version()) {
       int firstNewViewId = schema.nextViewId();
       schema = latest;
+      readCounts = Arrays.copyOf(readCounts, TableLayout.TABLES_PER_VIEW * latest.nextViewId());
       tables =
           loadTables(
               latest,
@@ -239,6 +244,8 @@ public final class Shard {
   public TableReader openReader(View view, boolean totals, TimeRanges timeRanges, long snapshotId) {
     State current = getReadableState(snapshotId);
     Table table = getTable(view, totals);
+    int[] counts = readCounts;
+    counts[TableLayout.computeTableId(view, totals)]++;
     HeapReader reader = new HeapReader(this, table, snapshotId, current.snapshotId, timeRanges);
     return table.base() == null ? reader : new LayeredReader(table.base(), reader, timeRanges);
   }
@@ -330,6 +337,16 @@ public final class Shard {
   /** Estimates the further heap that running {@link ShardEncoder}s keep reachable. */
   public long estimateEncoderBytes() {
     return tableQueues.stream().mapToLong(TableQueue::estimateRetainedBytes).sum();
+  }
+
+  /** Halves the weight that the reads so far have in {@link TableResidency}. Writer only. */
+  public void decayReadCounts() {
+    int[] counts = readCounts;
+    Arrays.setAll(counts, tableId -> counts[tableId] >>> 1);
+  }
+
+  long getReadCount(TableLayout layout) {
+    return Integer.toUnsignedLong(readCounts[layout.tableId()]);
   }
 
   List<TableQueue> getTableQueues() {

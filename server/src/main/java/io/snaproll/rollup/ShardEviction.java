@@ -6,7 +6,7 @@ import io.snaproll.rollup.segment.Scratch;
 import io.snaproll.rollup.segment.Segment;
 import io.snaproll.schema.Schema;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -14,17 +14,16 @@ import java.util.function.IntUnaryOperator;
 
 /** Frees the heap that a shard spends on what a chain of segments holds too. Writer only. */
 public final class ShardEviction {
-  private record SizedTable(TableSlot slot, long sizeBytes) {}
-
   private record Change(int seriesIndex, long time, long[] addends, boolean excess) {}
 
   private ShardEviction() {}
 
   /**
    * Releases the snapshots before {@code snapshotId}, at which {@code segments} end, unless they
-   * are held. Then, while the shard is above {@code maxHeapBytes}, its largest table gets {@code
-   * segments} as its base and keeps only the later changes, which gives up the held snapshots too.
-   * So do all tables that have an earlier base, or the disk would keep one chain for each table. A
+   * are held, and replaces mapped tables by {@code loadedTables}. If the shard is then above {@code
+   * maxHeapBytes}, each table that {@link TableResidency} does not keep gets {@code segments} as
+   * its base and keeps only the later changes. So do all tables that have an earlier base, or the
+   * disk would keep one chain for each table. Any replacement gives up the held snapshots too. A
    * table whose later changes exceed {@code maxCopiedBytes} stays, until a later checkpoint.
    *
    * @param schema read after {@code segments} were written, because they omit its dropped views
@@ -34,6 +33,7 @@ public final class ShardEviction {
       Schema schema,
       long snapshotId,
       List<Segment> segments,
+      LoadedTables loadedTables,
       long[] heldSnapshotIds,
       long maxHeapBytes,
       long maxCopiedBytes) {
@@ -44,27 +44,24 @@ public final class ShardEviction {
         snapshotId);
     shard.updateSchema(schema);
     shard.release(snapshotId, heldSnapshotIds, maxCopiedBytes);
-    List<SizedTable> tables =
-        shard.listSlots().stream()
-            .map(slot -> new SizedTable(slot, slot.estimateRetainedBytes()))
-            .sorted(Comparator.comparingLong(SizedTable::sizeBytes))
-            .toList();
-    MappedTables mapped = new MappedTables(segments, snapshotId);
-    long sizeBytes = tables.stream().mapToLong(SizedTable::sizeBytes).sum();
-    if (sizeBytes <= maxHeapBytes) {
+    for (Table table : shard.listTables()) {
+      Table copy = loadedTables.findCopy(table.layout());
+      if (copy != null && table.countUndoBytes(snapshotId) <= maxCopiedBytes) {
+        applyChanges(table, listChanges(shard, table, snapshotId), copy);
+        shard.replaceTable(table.layout(), copy);
+      }
+    }
+    if (shard.estimateSizeBytes() <= maxHeapBytes) {
       return;
     }
-    for (SizedTable largest : tables.reversed()) {
-      if (sizeBytes <= maxHeapBytes
-          && largest.slot instanceof Table table
-          && table.listLayers().isEmpty()) {
-        continue;
-      }
-      // The later changes are not counted: they are no reason to evict a smaller table.
-      sizeBytes -= largest.sizeBytes;
-      if (largest.slot instanceof MappedTables previous) {
+    // The overlays are not counted: later changes are no reason to evict another table.
+    BitSet keptTableIds = TableResidency.selectKeptTables(shard, maxHeapBytes);
+    MappedTables mapped = new MappedTables(segments, snapshotId);
+    for (TableSlot slot : shard.listSlots()) {
+      if (slot instanceof MappedTables previous) {
         shard.replaceMappedTables(previous, mapped);
-      } else if (largest.slot instanceof Table table
+      } else if (slot instanceof Table table
+          && !keptTableIds.get(table.layout().tableId())
           && table.countUndoBytes(snapshotId) <= maxCopiedBytes) {
         shard.replaceTable(table.layout(), rebaseTable(shard, table, mapped));
       }
@@ -72,22 +69,24 @@ public final class ShardEviction {
   }
 
   private static TableSlot rebaseTable(Shard shard, Table table, MappedTables mapped) {
-    TableLayout layout = table.layout();
-    SortedMap<Long, List<Change>> laterChanges =
-        listChanges(
-            shard.openHeapReader(table, TimeRanges.NONE, shard.snapshotId()),
-            mapped.baseSnapshotId());
+    SortedMap<Long, List<Change>> laterChanges = listChanges(shard, table, mapped.baseSnapshotId());
     if (laterChanges.isEmpty()) {
-      return mapped.createSlot(layout);
+      return mapped.createSlot(table.layout());
     }
-    SeriesCatalog catalog = table.dictionary().catalog();
-    Table rebased = mapped.openTable(layout);
-    TableWriter writer = new TableWriter(rebased);
+    Table rebased = mapped.openTable(table.layout());
+    applyChanges(table, laterChanges, rebased);
+    return rebased;
+  }
+
+  private static void applyChanges(
+      Table source, SortedMap<Long, List<Change>> laterChanges, Table target) {
+    SeriesCatalog catalog = source.dictionary().catalog();
+    TableWriter writer = new TableWriter(target);
     laterChanges.forEach(
         (snapshotId, changes) -> {
           for (Change change : changes) {
             writer.addTerm(
-                rebased.dictionary().intern(catalog, change.seriesIndex),
+                target.dictionary().intern(catalog, change.seriesIndex),
                 change.time,
                 change.addends,
                 0,
@@ -95,11 +94,11 @@ public final class ShardEviction {
           }
           writer.applyChanges(snapshotId);
         });
-    return rebased;
   }
 
   /** Returns the changes after {@code afterId}, by snapshot. */
-  private static SortedMap<Long, List<Change>> listChanges(HeapReader reader, long afterId) {
+  private static SortedMap<Long, List<Change>> listChanges(Shard shard, Table table, long afterId) {
+    HeapReader reader = shard.openHeapReader(table, TimeRanges.NONE, shard.snapshotId());
     SortedMap<Long, List<Change>> changes = new TreeMap<>();
     for (boolean excess : new boolean[] {false, true}) {
       SortedBlocks blocks = SortedBlocks.selectChanged(reader, excess, afterId, new Scratch(null));

@@ -7,6 +7,7 @@ import io.snaproll.rollup.segment.Scratch.LongArray;
 import io.snaproll.rollup.segment.Segment;
 import io.snaproll.rollup.segment.SegmentTable;
 import io.snaproll.rollup.segment.TableSource;
+import io.snaproll.runtime.Interrupts;
 import io.snaproll.schema.Schema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -165,7 +166,8 @@ public final class ShardLoader {
         .toList();
   }
 
-  private static @Nullable Table tryCopyTable(
+  /** Returns null if the copy would exceed {@code maxHeapBytes}. */
+  static @Nullable Table tryCopyTable(
       TableLayout layout, long snapshotId, List<SegmentTable> layers, long maxHeapBytes)
       throws IOException {
     try (Scratch scratch = layers.getFirst().segment().createScratch()) {
@@ -177,7 +179,8 @@ public final class ShardLoader {
   }
 
   /** Returns null as soon as the copy exceeds {@code maxHeapBytes}. */
-  private @Nullable Table tryCopyLayers(List<SegmentTable> layers, long maxHeapBytes) {
+  private @Nullable Table tryCopyLayers(List<SegmentTable> layers, long maxHeapBytes)
+      throws IOException {
     TableSource source = new MergedSource(ShardEncoder.openSources(layers, snapshotId), scratch);
     for (int i = 0; i < source.seriesCount(); i++) {
       table.dictionary().intern(StoredKeys.toDictionaryKey(table.layout(), source.getKey(i)));
@@ -190,6 +193,7 @@ public final class ShardLoader {
     for (boolean excess : new boolean[] {false, true}) {
       TableSource.Cursor cursor = source.openCursor(excess);
       for (boolean hasBlock = cursor.nextBlock(); hasBlock; ) {
+        Interrupts.checkNotInterrupted();
         long startTime = cursor.startTime();
         for (; hasBlock && cursor.startTime() == startTime; hasBlock = cursor.nextBlock()) {
           collectBlock(cursor);

@@ -108,11 +108,15 @@ final class Machine {
     return node.getCluster();
   }
 
-  /** Returns the snapshot that the node reports to its peers, or -1. */
+  long measureRollupHeapBytes() {
+    return node.getServe().estimateSizeBytes();
+  }
+
   long getSegmentBytes() {
     return node.getServe().getDiskReserve().getSegmentBytes();
   }
 
+  /** Returns the snapshot that the node reports to its peers, or -1. */
   long getServedSnapshotId() {
     return getCluster().peers().getServeProgress(getCluster().self()).snapshotId();
   }

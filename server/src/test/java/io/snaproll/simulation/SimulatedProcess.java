@@ -32,6 +32,7 @@ final class SimulatedProcess implements Environment {
   private final Set<String> stalledExecutorNames = new HashSet<>();
   private Task runningTask;
   private long pauseEndMicros;
+  private long jobFailureCount;
   private boolean killed;
 
   SimulatedProcess(
@@ -78,6 +79,16 @@ final class SimulatedProcess implements Environment {
   @Override
   public void schedule(long delayMillis, Executor executor, Runnable task) {
     scheduleUnlessStopped(delayMillis * MILLISECOND, () -> executor.execute(task));
+  }
+
+  @Override
+  public void recordJobFailure() {
+    jobFailureCount++;
+  }
+
+  @Override
+  public long getJobFailureCount() {
+    return jobFailureCount;
   }
 
   String getName() {

@@ -221,6 +221,32 @@ class StorageScenarioTest {
     }
   }
 
+  @ScriptedTest
+  void mappedTableReturnsToTheHeapOnlyOnceItIsRead(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 5_000)) {
+      Machine node = cluster.getNode(0);
+      cluster.simulation.writes.sendDenseRequest(node, 240, _ -> {});
+      cluster.scheduler.runFor(40 * SECOND);
+      node.setRollupHeapBytes(600_000);
+      node.crash();
+      node.start();
+      cluster.waitUntil("the node serves the mapped tables", node::isReady);
+      node.stallExecutor("restore");
+      for (int i = 0; i < 40; i++) {
+        cluster.commitRequest(node);
+      }
+      cluster.scheduler.runFor(60 * SECOND);
+      long mappedBytes = node.measureRollupHeapBytes();
+
+      for (int i = 0; i < 40; i++) {
+        cluster.readAnswer(node, createRequest(VIEW_NAME, cluster.commitRequest(node), null));
+      }
+      cluster.scheduler.runFor(60 * SECOND);
+      assertThat(node.measureRollupHeapBytes()).isGreaterThan(mappedBytes + 15_000);
+      cluster.readAnswer(node, createRequest(VIEW_NAME, cluster.commitRequest(node), null));
+    }
+  }
+
   /** The commit exceeds the heap for 8 shards, but not for the 4 that remain after a handover. */
   @ScriptedTest
   void spillThatOutlivesItsReplayCountsNoSnapshotTwice(long seed) {

@@ -54,6 +54,7 @@ public final class RollupMemory {
   private final MemoryAccount account;
   private final long maxBytes;
   private final Executor evictionExecutor;
+  private final Executor loadExecutor;
   private final ParallelApplier spillApplier;
   private final ApplyThreads applyThreads;
   private final AtomicInteger shardCount = new AtomicInteger();
@@ -64,6 +65,7 @@ public final class RollupMemory {
     this.account = account;
     this.maxBytes = maxBytes;
     evictionExecutor = environment.createExecutor("shard-evict", EVICTION_THREAD_COUNT);
+    loadExecutor = environment.createMaintenanceExecutor("table-load", 1);
     int applyThreadCount = Math.min(environment.processorCount() - 1, MAX_APPLY_THREAD_COUNT);
     applyThreads =
         applyThreadCount == 0
@@ -94,6 +96,10 @@ public final class RollupMemory {
 
   Executor getEvictionExecutor() {
     return evictionExecutor;
+  }
+
+  Executor getLoadExecutor() {
+    return loadExecutor;
   }
 
   /** {@code count} is negative for shards that are given up. */

@@ -4,9 +4,11 @@ import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.Retention;
 import io.snaproll.rollup.CombinedTotals;
+import io.snaproll.rollup.LoadedTables;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.ShardEviction;
 import io.snaproll.rollup.SnapshotUnavailableException;
+import io.snaproll.rollup.TableResidency;
 import io.snaproll.rollup.segment.Segment;
 import io.snaproll.rollup.segment.WriteCancelledException;
 import io.snaproll.runtime.Environment;
@@ -28,17 +30,27 @@ import org.slf4j.LoggerFactory;
 /**
  * Bounds the heap of a replay's shards. It releases their expired snapshots, but none after the
  * last checkpoint, from which the next is written. When the {@link RollupMemory} runs short, it
- * checkpoints the largest shards and evicts what the checkpoints hold. The replay's executor owns
- * it.
+ * checkpoints the largest shards and evicts what the checkpoints hold. It copies evicted tables
+ * back, for one shard at a time, once {@link TableResidency} prefers them. The replay's executor
+ * owns it.
  */
 final class ShardEvictor {
   private static final Logger LOG = LoggerFactory.getLogger(ShardEvictor.class);
   private static final long RELEASE_INTERVAL_MILLIS = 500;
   private static final long MEASUREMENT_INTERVAL_MILLIS = 5_000;
   private static final long RETRY_DELAY_MILLIS = 1_000;
+  private static final long READ_HALF_LIFE_MILLIS = 60_000;
+
+  /** Bounds the work for a table that does not stay. A restore's own copy gets this time too. */
+  private static final long MIN_LOAD_INTERVAL_MILLIS = 30_000;
 
   /** A complete local copy of a checkpoint, or a failure if {@code snapshotId} is negative. */
-  private record Prepared(int shardIndex, long snapshotId, List<Segment> segments) {}
+  private record Prepared(
+      int shardIndex,
+      long snapshotId,
+      List<Segment> segments,
+      boolean isLoad,
+      LoadedTables loadedTables) {}
 
   private final Environment environment;
   private final Supplier<Retention> retentions;
@@ -55,8 +67,14 @@ final class ShardEvictor {
   // By index in shards.
   private final long[] sizesBytes;
   private final long[] evictedIds;
+  private final long[] nextLoadMillis;
   private final BitSet preparing = new BitSet();
 
+  /** The shard whose tables are being copied, or -1. A load is paced, so nothing waits for it. */
+  private int loadingIndex = -1;
+
+  private long loadingBytes;
+  private long nextDecayMillis;
   private long combinedBytes;
   private long unmeasuredBytes;
   private long measuredTableBytes;
@@ -80,6 +98,9 @@ final class ShardEvictor {
     reservation = memory.openReservation();
     sizesBytes = new long[shards.size()];
     evictedIds = new long[shards.size()];
+    nextLoadMillis = new long[shards.size()];
+    Arrays.fill(nextLoadMillis, environment.monotonicMillis() + MIN_LOAD_INTERVAL_MILLIS);
+    nextDecayMillis = environment.monotonicMillis() + READ_HALF_LIFE_MILLIS;
     memory.addShards(shards.size());
     measureShards(null);
   }
@@ -130,10 +151,15 @@ final class ShardEvictor {
       nextMeasurementMillis = nowMillis + MEASUREMENT_INTERVAL_MILLIS;
       measureShards(combinedTotals);
     }
+    if (nowMillis >= nextDecayMillis) {
+      nextDecayMillis = nowMillis + READ_HALF_LIFE_MILLIS;
+      shards.forEach(Shard::decayReadCounts);
+    }
     if (changed || isMeasurementDue || waitsForCheckpoint) {
-      reservation.setSizeBytes(combinedBytes + getHeapBytes());
+      updateReservation();
       waitsForCheckpoint = memory.mustWaitForCheckpoint();
       startEvictions();
+      startLoad(nowMillis);
       boolean wasFull = full;
       full = waitsForCheckpoint || (!preparing.isEmpty() && memory.isFull());
       if (wasFull && !full) {
@@ -159,7 +185,11 @@ final class ShardEvictor {
       Retention retention = retentions.get();
       if (index < shards.size()) {
         Shard shard = shards.get(index);
-        long checkpointId = findLastCheckpointId(shard);
+        // A preparation reads the changes since the checkpoint that was the last when it began.
+        long checkpointId =
+            preparing.get(index) || index == loadingIndex
+                ? shard.oldestSnapshotId()
+                : findLastCheckpointId(shard);
         shard.release(
             Math.min(retention.oldestSnapshotId(), checkpointId),
             listKeptIds(shard, retention),
@@ -195,7 +225,28 @@ final class ShardEvictor {
       combinedBytes = combinedTotals.estimateSizeBytes();
     }
     Arrays.setAll(sizesBytes, index -> shards.get(index).estimateSizeBytes());
-    reservation.setSizeBytes(combinedBytes + getHeapBytes());
+    updateReservation();
+  }
+
+  private void updateReservation() {
+    reservation.setSizeBytes(combinedBytes + loadingBytes + getHeapBytes());
+  }
+
+  private void startLoad(long nowMillis) {
+    for (int i = 0; i < shards.size() && loadingIndex < 0; i++) {
+      int index = i;
+      List<TableResidency.Load> loads =
+          preparing.get(index) || nowMillis < nextLoadMillis[index]
+              ? List.of()
+              : TableResidency.selectLoads(shards.get(index), memory.computeShardShareBytes(0));
+      long sizeBytes = LoadedTables.computeMaxBytes(loads);
+      if (!loads.isEmpty() && sizeBytes <= memory.computeFreeBytes()) {
+        loadingIndex = index;
+        loadingBytes = sizeBytes;
+        updateReservation();
+        memory.getLoadExecutor().execute(() -> prepareEviction(index, loads));
+      }
+    }
   }
 
   private void startEvictions() {
@@ -205,7 +256,7 @@ final class ShardEvictor {
         return;
       }
       preparing.set(index);
-      memory.getEvictionExecutor().execute(() -> prepareEviction(index));
+      memory.getEvictionExecutor().execute(() -> prepareEviction(index, List.of()));
     }
   }
 
@@ -224,7 +275,13 @@ final class ShardEvictor {
   }
 
   private void evictShard(Prepared prepared) {
-    preparing.clear(prepared.shardIndex);
+    if (prepared.isLoad) {
+      nextLoadMillis[loadingIndex] = environment.monotonicMillis() + MIN_LOAD_INTERVAL_MILLIS;
+      loadingIndex = -1;
+      loadingBytes = 0;
+    } else {
+      preparing.clear(prepared.shardIndex);
+    }
     Shard shard = shards.get(prepared.shardIndex);
     if (prepared.snapshotId >= shard.oldestSnapshotId()) {
       evictedIds[prepared.shardIndex] = prepared.snapshotId;
@@ -233,6 +290,7 @@ final class ShardEvictor {
           schemas.get(),
           prepared.snapshotId,
           prepared.segments,
+          prepared.loadedTables,
           listKeptIds(shard, retentions.get()),
           memory.computeShardShareBytes(0),
           memory.getCopiedBytes());
@@ -240,19 +298,22 @@ final class ShardEvictor {
     sizesBytes[prepared.shardIndex] = shard.estimateSizeBytes();
   }
 
-  /** Runs on the eviction executor. */
-  private void prepareEviction(int index) {
+  /** Runs on the eviction executor, or with {@code loads} on the load executor. */
+  private void prepareEviction(int index, List<TableResidency.Load> loads) {
     Shard shard = shards.get(index);
     try (var _ = catalog.getSegments().retainFiles()) {
       catalog.getCheckpoints().listShard(shard.shardId());
       Retention retention = retentions.get();
-      Checkpoint checkpoint = findOrWriteCheckpoint(shard, retention);
+      Checkpoint checkpoint = findOrWriteCheckpoint(shard, retention, !loads.isEmpty());
       var _ = writer.coverHolds(shard, retention);
       List<Segment> segments = catalog.getSegments().openShared(checkpoint);
       for (Segment segment : segments) {
         segment.loadAll();
       }
-      finishPreparation(new Prepared(index, checkpoint.snapshotId(), segments));
+      LoadedTables loadedTables =
+          LoadedTables.copyTables(schemas.get(), checkpoint.snapshotId(), segments, loads);
+      finishPreparation(
+          new Prepared(index, checkpoint.snapshotId(), segments, !loads.isEmpty(), loadedTables));
     } catch (WriteCancelledException e) {
       LOG.atDebug()
           .addKeyValue("shard_id", shard.shardId())
@@ -269,15 +330,21 @@ final class ShardEvictor {
       environment.schedule(
           RETRY_DELAY_MILLIS,
           memory.getEvictionExecutor(),
-          () -> finishPreparation(new Prepared(index, -1, List.of())));
+          () ->
+              finishPreparation(
+                  new Prepared(index, -1, List.of(), !loads.isEmpty(), LoadedTables.NONE)));
     }
   }
 
-  /** Replicas run short at the same time, so each writes only if no checkpoint helps. */
-  private Checkpoint findOrWriteCheckpoint(Shard shard, Retention retention) throws IOException {
+  /**
+   * Replicas run short at the same time, so each writes only if no checkpoint helps. A load need
+   * not free anything, so it also takes the checkpoint of the oldest snapshot.
+   */
+  private Checkpoint findOrWriteCheckpoint(Shard shard, Retention retention, boolean isLoad)
+      throws IOException {
     long listedId = findLastCheckpointId(shard);
     Checkpoint listed =
-        listedId > shard.oldestSnapshotId()
+        listedId >= shard.oldestSnapshotId() + (isLoad ? 0 : 1)
             ? writer.readWithViews(shard.shardId(), listedId)
             : null;
     if (listed != null) {

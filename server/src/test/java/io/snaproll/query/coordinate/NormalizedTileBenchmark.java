@@ -39,9 +39,9 @@ import java.util.stream.Stream;
  * that answers 83,000 a second. {@code bin/bench-rollup normalized} runs it. The changes have the
  * groups of the workload, but arbitrary values.
  *
- * <p>With the arguments {@code EVENTS HEAP_MB DIRECTORY}, a history of so many events is
- * checkpointed after each million, and the tables beyond that heap are read from the segments. A
- * later run takes the history from the directory.
+ * <p>With the arguments {@code EVENTS HEAP_MB DIRECTORY [TILE_PATTERN]}, a history of so many
+ * events is checkpointed after each million, and the tables beyond that heap are read from the
+ * segments. A later run takes the history from the directory.
  */
 final class NormalizedTileBenchmark {
   private static final int SELLER_COUNT = 60_000;
@@ -132,13 +132,14 @@ final class NormalizedTileBenchmark {
     }
     benchmark.fixture.combineTotals();
     for (int round = 0; round < 5; round++) {
-      benchmark.measureRound();
+      benchmark.measureRound(arguments.length > 3 ? arguments[3] : ".*");
     }
   }
 
-  private void measureRound() {
+  private void measureRound(String tilePattern) {
     nanosAndCounts.clear();
-    List<TileType> types = listTileTypes();
+    List<TileType> types =
+        listTileTypes().stream().filter(type -> type.name.matches(tilePattern)).toList();
     for (int i = 0; i < SNAPSHOTS_PER_ROUND; i++) {
       List<byte[]> changes = drawChanges(ORDERS_PER_SNAPSHOT, TODAY);
       measureWork(
@@ -213,7 +214,7 @@ final class NormalizedTileBenchmark {
             0.028,
             () ->
                 revenue
-                    + "group_by=seller_id,currency&seller_id.in="
+                    + "group_by=seller_id,currency&seller_id="
                     + Stream.generate(() -> Integer.toString(drawZipf(SELLER_COUNT)))
                         .limit(10)
                         .collect(joining(","))

@@ -29,6 +29,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random histories of changes, releases and restores, compared with {@link RollupModel}. */
 final class QueryModelTest {
@@ -150,6 +151,24 @@ final class QueryModelTest {
   void answersFromSegmentsEqualTheModel(int seed) throws IOException {
     createShards(seed, false);
     checkHistoryWithSegments(30);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void answersFromTablesThatReturnToTheHeapEqualTheModel(int seed) throws IOException {
+    createShards(seed, seed > 4);
+    CheckpointFixture checkpoints = new CheckpointFixture(fixture, directory);
+    checkpoints.enableLoads();
+    for (long snapshotId = 1; snapshotId <= 24; snapshotId++) {
+      applyRandomChanges(snapshotId);
+      long oldestId = fixture.shards[0].oldestSnapshotId();
+      if (snapshotId % 3 == 0) {
+        oldestId = random.nextLong(oldestId + 1, snapshotId + 1);
+        checkpoints.writeCheckpoints(oldestId, 0);
+        checkpoints.evictShards(oldestId, snapshotId % 2 == 0 ? Integer.MAX_VALUE : 0);
+      }
+      checkQueries(random.nextLong(oldestId, snapshotId + 1));
+    }
   }
 
   private void checkHistoryWithSegments(int snapshotCount) throws IOException {

@@ -11,10 +11,12 @@ import io.snaproll.lake.Retention;
 import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.query.RollupFixture;
 import io.snaproll.query.plan.Query;
+import io.snaproll.rollup.LoadedTables;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.ShardEncoder;
 import io.snaproll.rollup.ShardEviction;
 import io.snaproll.rollup.ShardLoader;
+import io.snaproll.rollup.TableResidency;
 import io.snaproll.rollup.segment.Segment;
 import io.snaproll.rollup.segment.SegmentReference;
 import io.snaproll.rollup.segment.SegmentWriter;
@@ -49,6 +51,7 @@ public final class CheckpointFixture {
   private final Path directory;
   private Traffic traffic = new Traffic(0, 0, 0);
   private long nextNonce;
+  private boolean loadsTables;
   private final Queue<Executable> listingActions = new ArrayDeque<>();
 
   public CheckpointFixture(RollupFixture rollups, Path directory) throws IOException {
@@ -153,15 +156,24 @@ public final class CheckpointFixture {
   void evictShards(long checkpointId, long maxHeapBytes, long[] heldIds, long maxCopiedBytes)
       throws IOException {
     for (Shard shard : rollups.shards) {
+      List<Segment> chain = openChain(shard.shardId(), checkpointId);
+      List<TableResidency.Load> loads =
+          loadsTables ? TableResidency.selectLoads(shard, maxHeapBytes) : List.of();
       ShardEviction.evictCells(
           shard,
           rollups.schema,
           checkpointId,
-          openChain(shard.shardId(), checkpointId),
+          chain,
+          LoadedTables.copyTables(rollups.schema, checkpointId, chain, loads),
           heldIds,
           maxHeapBytes,
           maxCopiedBytes);
     }
+  }
+
+  /** Makes evictions also copy much-read tables back to the heap. */
+  public void enableLoads() {
+    loadsTables = true;
   }
 
   public void restoreShards(long checkpointId, long maxHeapBytes) throws IOException {

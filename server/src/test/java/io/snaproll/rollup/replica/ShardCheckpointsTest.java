@@ -17,6 +17,7 @@ import io.snaproll.lake.Restoration;
 import io.snaproll.lake.Retention;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.query.RollupFixture;
+import io.snaproll.rollup.LoadedTables;
 import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.ShardEviction;
@@ -730,7 +731,14 @@ class ShardCheckpointsTest {
             .compileChange(rollups.schema);
 
     ShardEviction.evictCells(
-        rollups.shards[0], changed, snapshotId, List.of(), new long[0], 0, Long.MAX_VALUE);
+        rollups.shards[0],
+        changed,
+        snapshotId,
+        List.of(),
+        LoadedTables.NONE,
+        new long[0],
+        0,
+        Long.MAX_VALUE);
 
     assertThatThrownBy(() -> rollups.readRows(TOTAL, snapshotId))
         .isInstanceOf(SnapshotUnavailableException.class);
