@@ -38,13 +38,18 @@ public final class EncodedRow {
 
   /** Returns the end of the row at {@code offset}. */
   public static int findEnd(byte[] array, int offset) {
-    int header = readLength(array, offset);
-    int valuesEnd = offset + countLengthBytes(header) + (header >>> 1);
-    if ((header & 1) == 0) {
-      return valuesEnd;
+    int valuesEnd = skipField(array, offset, 1);
+    return (array[offset] & 1) == 0 ? valuesEnd : skipField(array, valuesEnd, 0);
+  }
+
+  /** Returns the end of a field whose length has {@code flagBitCount} low bits of flags. */
+  private static int skipField(byte[] array, int offset, int flagBitCount) {
+    int header = array[offset];
+    if (header >= 0) {
+      return offset + 1 + (header >>> flagBitCount);
     }
-    int length = readLength(array, valuesEnd);
-    return valuesEnd + countLengthBytes(length) + length;
+    header = readLength(array, offset);
+    return offset + countLengthBytes(header) + (header >>> flagBitCount);
   }
 
   /**
@@ -64,6 +69,17 @@ public final class EncodedRow {
       }
     }
     return length == Long.BYTES ? word : word & ~(-1L >>> (Byte.SIZE * length));
+  }
+
+  /**
+   * Returns true only if the row at {@code offset} precedes the rows that have {@code prefix}. It
+   * costs one comparison, and may return false for a row that does.
+   */
+  public static boolean isBelowPrefix(byte[] array, int offset, long prefix) {
+    // The bytes that follow short values can only make the word greater than the row's prefix.
+    return array[offset] >= 0
+        && offset + Long.BYTES < array.length
+        && Long.compareUnsigned((long) WORD.get(array, offset + 1), prefix) < 0;
   }
 
   private static int readLength(byte[] array, int offset) {

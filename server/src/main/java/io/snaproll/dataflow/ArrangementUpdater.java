@@ -185,15 +185,17 @@ final class ArrangementUpdater {
     for (KeyChanges key : slice) {
       boolean wasLarge = key.tree.isLarge();
       countKey(key.tree, -1);
-      for (EncodedRow change : key.changes) {
+      for (int i = 0; i < key.changes.size(); i++) {
+        EncodedRow change = key.changes.get(i);
         output.recordInput(UPDATE_COST_BYTES + key.tree.rootKey.length + change.countBytes());
-        applyChange(key, change);
+        applyChange(key, change, key.rootPositions == null ? null : key.rootPositions[i]);
         pages.flushIfFull();
       }
       if (key.tree.isLarge() != wasLarge && !partners.isEmpty()) {
         resizedKeys.toggleKey(key.tree.rootKey);
       }
       countKey(key.tree, 1);
+      key.rootPositions = null;
       key.tree.releaseLargeRoot();
     }
     pages.flush();
@@ -230,8 +232,9 @@ final class ArrangementUpdater {
     return new RowTree(layout, rootKey);
   }
 
-  private void applyChange(KeyChanges key, EncodedRow change) throws IOException {
-    EncodedRow oldRow = editor.seekRow(key.tree, change);
+  private void applyChange(KeyChanges key, EncodedRow change, @Nullable PagePosition rootPosition)
+      throws IOException {
+    EncodedRow oldRow = editor.seekRow(key.tree, change, rootPosition);
     EncodedRow newRow = change;
     if (oldRow != null) {
       sums.setSums(oldRow);

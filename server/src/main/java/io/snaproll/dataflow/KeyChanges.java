@@ -3,6 +3,7 @@ package io.snaproll.dataflow;
 import io.snaproll.change.EncodedRow;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The changes of one key of an arrangement that are applied together. One thread uses it. */
 final class KeyChanges {
@@ -23,6 +24,9 @@ final class KeyChanges {
 
   /** The key's rows in each arrangement that a join pairs with this one. */
   RowTree[] partnerTrees = {};
+
+  /** For each of {@link #changes}, if {@link TreePrefetcher} has searched the root. */
+  PagePosition @Nullable [] rootPositions;
 
   KeyChanges(RowTree tree) {
     this.tree = tree;

@@ -2,8 +2,6 @@ package io.snaproll.dataflow;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import it.unimi.dsi.fastutil.Hash;
-import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,34 +9,24 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The recently used pages between the roots and the leaves, and the leaves and changed pages since
- * the last {@link #flush}. No result depends on its size. A page may be changed only until the next
- * {@link #flush}, which can evict it. One thread at a time uses it.
+ * The pages below the roots that were used since the last {@link #flush}, and the changed pages. No
+ * result depends on its size, and a page may be changed only until that flush. It keeps no page
+ * longer, because the store's overlapped reads cost less than following the references between old
+ * objects; see journal/event-cost-on-a-large-history.md. One thread at a time uses it.
  */
 final class PageCache {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
-
-  private static final Hash.Strategy<byte[]> KEY_STRATEGY =
-      new Hash.Strategy<>() {
-        @Override
-        public int hashCode(byte[] key) {
-          return (int) HASHER.hashBytesToLong(key);
-        }
-
-        @Override
-        public boolean equals(byte[] first, byte[] second) {
-          return Arrays.equals(first, second);
-        }
-      };
+  private static final int MIN_SLOT_COUNT = 512;
 
   final PageStore store;
   private final long maxBytes;
-  private final Object2ObjectLinkedOpenCustomHashMap<byte[], Page> pagesByKey =
-      new Object2ObjectLinkedOpenCustomHashMap<>(KEY_STRATEGY);
+  private final List<Page> pages = new ArrayList<>();
   private final List<Page> dirtyPages = new ArrayList<>();
-  private final List<Page> leaves = new ArrayList<>();
+
+  /** With linear probing: the hash of a key above its index in {@link #pages} plus 1, or 0. */
+  private long[] slots = new long[MIN_SLOT_COUNT];
+
   private long sizeBytes;
-  private long flushedSizeBytes;
 
   PageCache(PageStore store, long maxBytes) {
     this.store = store;
@@ -46,34 +34,53 @@ final class PageCache {
   }
 
   @Nullable Page findPage(byte[] key) {
-    return pagesByKey.getAndMoveToLast(key);
+    long slot = pages.isEmpty() ? 0 : slots[findSlotIndex(key, computeHash(key))];
+    return slot == 0 || getSlotPage(slot).isUnread ? null : getSlotPage(slot);
   }
 
   Page getPage(byte[] key, int level) throws IOException {
-    Page page = findPage(key);
-    return page != null ? page : addPage(key, level, store.getValue(key));
-  }
-
-  /** Returns the cached page of {@code key}, or else a new one with the stored value. */
-  Page addPage(byte[] key, int level, byte[] storedValue) {
-    Page page = new Page(key, level, storedValue);
-    Page cached = pagesByKey.putIfAbsent(key, page);
-    if (cached != null) {
-      return cached;
-    }
-    page.cachedBytes = page.estimateHeapBytes();
-    sizeBytes += page.cachedBytes;
-    if (level == 0) {
-      leaves.add(page);
+    Page page = reservePage(key, level, null);
+    if (page.isUnread) {
+      setStoredValue(page, store.getValue(key));
     }
     return page;
   }
 
+  /**
+   * Returns the cached page of {@code key}, or else a new one that is {@link Page#isUnread}, which
+   * it also adds to {@code newPages}.
+   */
+  Page reservePage(byte[] key, int level, @Nullable List<Page> newPages) {
+    int hash = computeHash(key);
+    int slotIndex = findSlotIndex(key, hash);
+    if (slots[slotIndex] != 0) {
+      return getSlotPage(slots[slotIndex]);
+    }
+    Page page = new Page(key, level, Page.EMPTY_VALUE);
+    page.isUnread = true;
+    updateSize(page);
+    pages.add(page);
+    slots[slotIndex] = ((long) hash << Integer.SIZE) | pages.size();
+    if (pages.size() > slots.length / 2) {
+      growSlots();
+    }
+    if (newPages != null) {
+      newPages.add(page);
+    }
+    return page;
+  }
+
+  void setStoredValue(Page page, byte[] value) {
+    page.isUnread = false;
+    page.setContent(page.getLevel(), value);
+    updateSize(page);
+  }
+
   /** Sets the value of a page that has no rows, without a read. */
   void createPage(byte[] key, int level, byte[] value) {
-    Page page = addPage(key, level, Page.EMPTY_VALUE);
+    Page page = reservePage(key, level, null);
+    setStoredValue(page, value);
     if (value.length > 0) {
-      page.setContent(level, value);
       markDirty(page);
     }
   }
@@ -81,8 +88,7 @@ final class PageCache {
   /** Call it after each change of a page, which may be a root. */
   void markDirty(Page page) {
     if (page.cachedBytes > 0) {
-      sizeBytes += page.estimateHeapBytes() - page.cachedBytes;
-      page.cachedBytes = page.estimateHeapBytes();
+      updateSize(page);
     }
     if (!page.isDirty) {
       page.isDirty = true;
@@ -90,33 +96,58 @@ final class PageCache {
     }
   }
 
-  /** Keeps the cache within twice its size. */
   void flushIfFull() {
-    if (sizeBytes - flushedSizeBytes > maxBytes) {
+    if (sizeBytes > maxBytes) {
       flush();
     }
   }
 
-  /** Stores the changed pages, and evicts the leaves and the pages that exceed the size. */
+  /** Stores the changed pages, and evicts all. */
   void flush() {
     for (Page page : dirtyPages) {
       store.putValue(page.key, page.getValue());
       page.isDirty = false;
     }
     dirtyPages.clear();
-    for (Page leaf : leaves) {
-      pagesByKey.remove(leaf.key);
-      evictPage(leaf);
+    if (!pages.isEmpty()) {
+      pages.forEach(page -> page.cachedBytes = 0);
+      pages.clear();
+      Arrays.fill(slots, 0);
+      sizeBytes = 0;
     }
-    leaves.clear();
-    while (sizeBytes > maxBytes) {
-      evictPage(pagesByKey.removeFirst());
-    }
-    flushedSizeBytes = sizeBytes;
   }
 
-  private void evictPage(Page page) {
-    sizeBytes -= page.cachedBytes;
-    page.unlinkFromParent();
+  private void updateSize(Page page) {
+    sizeBytes += page.estimateHeapBytes() - page.cachedBytes;
+    page.cachedBytes = page.estimateHeapBytes();
+  }
+
+  private Page getSlotPage(long slot) {
+    return pages.get((int) slot - 1);
+  }
+
+  /** Returns the slot of {@code key}, or the free slot that it would take. */
+  private int findSlotIndex(byte[] key, int hash) {
+    for (int index = hash & (slots.length - 1); ; index = (index + 1) & (slots.length - 1)) {
+      long slot = slots[index];
+      if (slot == 0
+          || ((int) (slot >>> Integer.SIZE) == hash && Arrays.equals(getSlotPage(slot).key, key))) {
+        return index;
+      }
+    }
+  }
+
+  private void growSlots() {
+    long[] oldSlots = slots;
+    slots = new long[2 * oldSlots.length];
+    for (long slot : oldSlots) {
+      if (slot != 0) {
+        slots[findSlotIndex(getSlotPage(slot).key, (int) (slot >>> Integer.SIZE))] = slot;
+      }
+    }
+  }
+
+  private static int computeHash(byte[] key) {
+    return (int) HASHER.hashBytesToLong(key);
   }
 }

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * follow. One thread uses an instance, and no other instance of the tree meanwhile.
  */
 final class RowTree {
-  static final int MAX_LEVEL_COUNT = Long.SIZE;
   static final int MAX_FLAT_BOUND_COUNT = 2;
 
   /** Pages above the leaves seldom change, so they are larger. */

@@ -34,7 +34,7 @@ public final class Stage {
    *
    * @param pageBytes the mean size of a leaf, on which the stored bytes depend
    * @param batchBytes the heap of a batch, on which the order of the output depends
-   * @param cacheBytes the heap of the recently used pages, on which nothing depends
+   * @param cacheBytes the heap of the pages that a slice of changes holds, on which nothing depends
    */
   public record Sizes(int pageBytes, long batchBytes, long cacheBytes) {}
 

@@ -3,7 +3,6 @@ package io.snaproll.dataflow;
 import io.snaproll.change.EncodedRow;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class TreeEditor {
   private final PageCache pages;
 
-  /** By level: the page that has the row, would have it, or ends just before it. */
-  private final Page[] path = new Page[RowTree.MAX_LEVEL_COUNT];
-
-  /** By level: where that page has the row or would have it. */
-  private final int[] offsets = new int[RowTree.MAX_LEVEL_COUNT];
+  /** By level: in the page that has the row, would have it, or ends just before it. */
+  private PagePosition[] path = {};
 
   private int height;
 
@@ -33,28 +29,36 @@ final class TreeEditor {
 
   /** Returns the stored row that has the values of {@code row}, if any. */
   @Nullable EncodedRow seekRow(RowTree tree, EncodedRow row) throws IOException {
+    return seekRow(tree, row, null);
+  }
+
+  /** Repeats only those searches of an earlier descent from {@code rootPosition} that are stale. */
+  @Nullable EncodedRow seekRow(RowTree tree, EncodedRow row, @Nullable PagePosition rootPosition)
+      throws IOException {
     Page page = tree.getRoot();
     height = page.getLevel();
+    path = new PagePosition[height + 1];
     foundLevel = -1;
     EncodedRow found = null;
+    PagePosition earlier = rootPosition;
     for (int level = height; ; level--) {
-      int offset = page.searchRow(row);
-      path[level] = page;
-      offsets[level] = offset >= 0 ? offset : ~offset;
-      if (offset >= 0) {
-        found = new EncodedRow(page.getValue(), offset);
+      PagePosition position =
+          earlier != null && earlier.isValidIn(page) ? earlier : page.searchRow(row);
+      path[level] = position;
+      if (position.isFound) {
+        found = new EncodedRow(page.getValue(), position.offset);
         foundLevel = level;
         foundEnd = found.end;
       }
       if (level == 0) {
         return found;
       }
-      Page child = page.findLinkedChild();
-      if (child == null) {
-        child = pages.getPage(tree.createPageKey(level - 1, findPreviousRow(level)), level - 1);
-        page.linkChild(page.getSearchIndex(), child);
-      }
-      page = child;
+      PagePosition child = position.childPosition;
+      page =
+          child != null && child.page.cachedBytes > 0
+              ? child.page
+              : pages.getPage(tree.createPageKey(level - 1, findPreviousRow(level)), level - 1);
+      earlier = earlier == null ? null : earlier.childPosition;
     }
   }
 
@@ -68,7 +72,7 @@ final class TreeEditor {
       next =
           level < foundLevel
               ? pages.getPage(tree.createPageKey(level, row), level).findRow(Page.FIRST_ROW_OFFSET)
-              : path[level].findRow(level == foundLevel ? foundEnd : offsets[level]);
+              : path[level].page.findRow(level == foundLevel ? foundEnd : path[level].offset);
     }
     return next;
   }
@@ -80,10 +84,10 @@ final class TreeEditor {
     } else if (height > 0) {
       insertAtLevel(tree, row);
     } else {
-      boolean wasEmpty = path[0].isEmpty();
-      replaceRows(0, offsets[0], row);
+      boolean wasEmpty = path[0].page.isEmpty();
+      replaceRows(0, path[0].offset, row);
       if (!wasEmpty && tree.computeLevel(row) > 0 && findFlatRows(tree) == null) {
-        distributeRows(tree, path[0]);
+        distributeRows(tree, path[0].page);
       }
     }
   }
@@ -100,7 +104,7 @@ final class TreeEditor {
 
   /** Drops the references to pages, which no bound counts. */
   void releasePages() {
-    Arrays.fill(path, null);
+    path = new PagePosition[0];
   }
 
   /** Returns the last row before the sought one that has at least {@code minLevel}, if any. */
@@ -126,14 +130,14 @@ final class TreeEditor {
   }
 
   private void replaceRows(int level, int endOffset, @Nullable EncodedRow row) {
-    path[level].replaceRows(offsets[level], endOffset, row);
-    pages.markDirty(path[level]);
+    path[level].page.replaceRows(path[level].offset, endOffset, row);
+    pages.markDirty(path[level].page);
   }
 
   private void insertAtLevel(RowTree tree, EncodedRow row) throws IOException {
     int rowLevel = tree.computeLevel(row);
     if (rowLevel > height) {
-      Page root = path[height];
+      Page root = path[height].page;
       for (int level = height; level < rowLevel; level++) {
         byte[] value = level == height ? root.getValue() : Page.EMPTY_VALUE;
         pages.createPage(tree.createPageKey(level, null), level, value);
@@ -141,12 +145,12 @@ final class TreeEditor {
       root.setContent(rowLevel, Page.EMPTY_VALUE);
       var _ = seekRow(tree, row);
     }
-    replaceRows(rowLevel, offsets[rowLevel], row);
+    replaceRows(rowLevel, path[rowLevel].offset, row);
     for (int level = 0; level < rowLevel; level++) {
-      byte[] tail = path[level].removeTail(offsets[level]);
+      byte[] tail = path[level].page.removeTail(path[level].offset);
       pages.createPage(tree.createPageKey(level, row), level, tail);
       if (tail.length > 0) {
-        pages.markDirty(path[level]);
+        pages.markDirty(path[level].page);
       }
     }
   }
@@ -156,12 +160,12 @@ final class TreeEditor {
     for (int level = 0; level < foundLevel; level++) {
       Page following = pages.getPage(tree.createPageKey(level, row), level);
       if (!following.isEmpty()) {
-        path[level].appendRows(following);
-        pages.markDirty(path[level]);
+        path[level].page.appendRows(following);
+        pages.markDirty(path[level].page);
         clearPage(following);
       }
     }
-    Page root = path[height];
+    Page root = path[height].page;
     for (int level = height - 1; level >= 0 && root.isEmpty(); level--) {
       Page child = pages.getPage(tree.createPageKey(level, null), level);
       root.setContent(level, child.getValue());

@@ -11,14 +11,13 @@ final class TreePrefetcher {
   private static final class Descent {
     final RowTree tree;
     final EncodedRow row;
-    Page page;
-    int childIndex;
+    PagePosition position;
     @Nullable EncodedRow lowerBound;
 
-    Descent(RowTree tree, EncodedRow row, Page root) {
+    Descent(RowTree tree, EncodedRow row, PagePosition rootPosition) {
       this.tree = tree;
       this.row = row;
-      page = root;
+      position = rootPosition;
     }
   }
 
@@ -35,46 +34,49 @@ final class TreePrefetcher {
     }
   }
 
-  /** Caches the paths of the changes, as far as their pages are short. The cache is flushed. */
+  /**
+   * Caches the paths of the changes, as far as their pages are short, and sets {@link
+   * KeyChanges#rootPositions}. The cache is flushed.
+   */
   static void loadPaths(List<KeyChanges> keys, PageCache pages) throws IOException {
     List<Descent> descents = new ArrayList<>();
     for (KeyChanges key : keys) {
       Page root = key.tree.findLoadedRoot();
       if (root != null && root.getLevel() > 0) {
-        for (EncodedRow change : key.changes) {
-          descents.add(new Descent(key.tree, change, root));
+        key.rootPositions = new PagePosition[key.changes.size()];
+        for (int i = 0; i < key.rootPositions.length; i++) {
+          key.rootPositions[i] = root.searchRow(key.changes.get(i));
+          descents.add(new Descent(key.tree, key.changes.get(i), key.rootPositions[i]));
         }
       }
     }
     while (!descents.isEmpty()) {
-      descents = loadNextPages(descents, pages);
+      descents = descendOneLevel(descents, pages);
     }
   }
 
-  /** Returns the descents that have not reached a leaf. */
-  private static List<Descent> loadNextPages(List<Descent> descents, PageCache pages)
+  /** Returns the descents that have reached neither a leaf nor a long page. */
+  private static List<Descent> descendOneLevel(List<Descent> descents, PageCache pages)
       throws IOException {
-    List<Descent> waiting = new ArrayList<>();
-    List<byte[]> pageKeys = new ArrayList<>();
-    for (Descent descent : descents) {
-      byte[] key = findMissingPage(descent, pages);
-      if (key != null) {
-        waiting.add(descent);
-        pageKeys.add(key);
-      }
+    Page[] children = new Page[descents.size()];
+    List<Page> newPages = new ArrayList<>(children.length);
+    for (int i = 0; i < children.length; i++) {
+      Descent descent = descents.get(i);
+      EncodedRow previous = descent.position.findPreviousRow();
+      descent.lowerBound = previous != null ? previous : descent.lowerBound;
+      int level = descent.position.page.getLevel() - 1;
+      children[i] =
+          pages.reservePage(descent.tree.createPageKey(level, descent.lowerBound), level, newPages);
     }
-    if (waiting.isEmpty()) {
-      return waiting;
-    }
+    readShortPages(newPages, pages);
     List<Descent> unfinished = new ArrayList<>();
-    byte[] @Nullable [] values = pages.store.getShortValues(pageKeys);
-    for (int i = 0; i < values.length; i++) {
-      Descent descent = waiting.get(i);
-      if (values[i] != null) {
-        Page child = pages.addPage(pageKeys.get(i), descent.page.getLevel() - 1, values[i]);
-        descent.page.linkChild(descent.childIndex, child);
-        descent.page = child;
-        if (descent.page.getLevel() > 0) {
+    for (int i = 0; i < children.length; i++) {
+      if (!children[i].isUnread) {
+        Descent descent = descents.get(i);
+        PagePosition position = children[i].searchRow(descent.row);
+        descent.position.childPosition = position;
+        descent.position = position;
+        if (children[i].getLevel() > 0) {
           unfinished.add(descent);
         }
       }
@@ -82,26 +84,14 @@ final class TreePrefetcher {
     return unfinished;
   }
 
-  /** Follows the cached pages, and returns the key of the first other one, if any. */
-  private static byte @Nullable [] findMissingPage(Descent descent, PageCache pages) {
-    while (descent.page.getLevel() > 0) {
-      Page page = descent.page;
-      var _ = page.searchRow(descent.row);
-      EncodedRow previous = page.findPreviousRow();
-      descent.lowerBound = previous != null ? previous : descent.lowerBound;
-      Page child = page.findLinkedChild();
-      if (child == null) {
-        byte[] key = descent.tree.createPageKey(page.getLevel() - 1, descent.lowerBound);
-        // Only an earlier slice can have cached a leaf, and its flush has evicted it.
-        child = page.getLevel() == 1 ? null : pages.findPage(key);
-        if (child == null) {
-          descent.childIndex = page.getSearchIndex();
-          return key;
-        }
-        page.linkChild(page.getSearchIndex(), child);
+  private static void readShortPages(List<Page> unreadPages, PageCache pages) throws IOException {
+    List<byte[]> keys = new ArrayList<>(unreadPages.size());
+    unreadPages.forEach(page -> keys.add(page.key));
+    byte[] @Nullable [] values = pages.store.getShortValues(keys);
+    for (int i = 0; i < values.length; i++) {
+      if (values[i] != null) {
+        pages.setStoredValue(unreadPages.get(i), values[i]);
       }
-      descent.page = child;
     }
-    return null;
   }
 }

@@ -26,6 +26,8 @@ final class OperatorMerger implements Merger {
   /** The next change arrays of one snapshot, in the order that every replica sees. */
   record Input(long snapshotId, List<byte[]> changes, boolean endsSnapshot) {}
 
+  private static final long MAX_SLICE_PAGE_BYTES = 512 << 10;
+
   private final Lake lake;
   private final Environment environment;
   private final Supplier<BufferLimits> limits;
@@ -175,13 +177,14 @@ final class OperatorMerger implements Merger {
     if (stage == null || schema.version() != schemaVersion || !erasedViews.equals(previous)) {
       schemaVersion = schema.version();
       long cacheBytes = limits.get().cacheBytes();
+      long sliceBytes = Math.min(MAX_SLICE_PAGE_BYTES, cacheBytes / 4);
       stage =
           new Stage(
               schema.views().stream().filter(view -> !erasedViews.contains(schema, view)).toList(),
               stageNumber,
-              new OperatorPages(entries, cacheBytes - cacheBytes / 4),
+              new OperatorPages(entries, cacheBytes - sliceBytes),
               new Stage.Sizes(
-                  lake.thresholds().pageBytes(), lake.thresholds().batchBytes(), cacheBytes / 8));
+                  lake.thresholds().pageBytes(), lake.thresholds().batchBytes(), sliceBytes));
     }
     return stage;
   }

@@ -21,6 +21,7 @@ final class ValueCache {
   private static final VarHandle CHAR =
       MethodHandles.byteArrayViewVarHandle(char[].class, LITTLE_ENDIAN);
   private static final int MAX_KEY_BYTES = 255;
+  private static final int MAX_VALUE_BYTES = 4096;
   private static final int INITIAL_BYTES = 16 << 10;
   private static final int GROWTH_FACTOR = 4;
   private static final int RING_BYTES_PER_SLOT = 32;
@@ -86,7 +87,7 @@ final class ValueCache {
     int capacity = value.length + value.length / 4;
     int entryBytes = KEY + key.length + capacity;
     if (key.length > MAX_KEY_BYTES
-        || value.length > KeyIndex.MAX_BATCHED_VALUE_BYTES
+        || value.length > MAX_VALUE_BYTES
         || entryBytes > Math.min(INITIAL_BYTES, maxRingBytes)) {
       return;
     }

@@ -20,13 +20,18 @@ class RowTreeTest {
   private static final HexFormat HEX = HexFormat.of();
 
   private static final class Fixture {
-    final MemoryPages store = new MemoryPages(1024);
+    final MemoryPages store;
     final PageCache pages;
     final TreeEditor editor;
     final RowTree.Layout layout;
     RowTree tree;
 
     Fixture(int pageBytes, long cacheBytes) {
+      this(pageBytes, cacheBytes, 1024);
+    }
+
+    Fixture(int pageBytes, long cacheBytes, int maxShortBytes) {
+      store = new MemoryPages(maxShortBytes);
       pages = new PageCache(store, cacheBytes);
       editor = new TreeEditor(pages);
       layout = new RowTree.Layout(pages, pageBytes, 1);
@@ -34,8 +39,11 @@ class RowTreeTest {
     }
 
     void toggleRow(String values) throws IOException {
-      EncodedRow row = encodeRow(values);
-      if (editor.seekRow(tree, row) == null) {
+      toggleRow(encodeRow(values), null);
+    }
+
+    void toggleRow(EncodedRow row, @Nullable PagePosition rootPosition) throws IOException {
+      if (editor.seekRow(tree, row, rootPosition) == null) {
         editor.putRow(tree, row);
       } else {
         editor.removeRow(tree, row);
@@ -109,6 +117,39 @@ class RowTreeTest {
     }
     fixture.reopenTree();
     assertThat(fixture.store.valuesByKey).isEmpty();
+  }
+
+  /** The changes of a slice split and join the pages that the later ones have already searched. */
+  @ParameterizedTest
+  @CsvSource({"4, 1048576, 1024", "16, 1048576, 12", "16, 2000, 1024", "128, 1048576, 1024"})
+  void prefetchedPathsGiveTheSameRowsAndBytes(int pageBytes, long cacheBytes, int maxShortBytes)
+      throws IOException {
+    Random random = new Random(pageBytes);
+    Fixture plain = new Fixture(pageBytes, 0);
+    Fixture prefetched = new Fixture(pageBytes, cacheBytes, maxShortBytes);
+    for (int round = 0; round < 300; round++) {
+      KeyChanges key = new KeyChanges(prefetched.tree);
+      int bound = 1 << (round % 100 / 10 + 3);
+      random
+          .ints(random.nextInt(100), 0, bound)
+          .forEach(value -> key.changes.add(encodeRow(HEX.toHexDigits((short) value))));
+      TreePrefetcher.loadRoots(List.of(key.tree), prefetched.store);
+      TreePrefetcher.loadPaths(List.of(key), prefetched.pages);
+
+      for (int i = 0; i < key.changes.size(); i++) {
+        EncodedRow row = key.changes.get(i);
+        PagePosition position = key.rootPositions == null ? null : key.rootPositions[i];
+        assertThat(formatRow(prefetched.editor.seekRow(key.tree, row, position)))
+            .isEqualTo(formatRow(plain.editor.seekRow(plain.tree, row)));
+        assertThat(formatRow(prefetched.editor.findPredecessor()))
+            .isEqualTo(formatRow(plain.editor.findPredecessor()));
+        prefetched.toggleRow(row, position);
+        plain.toggleRow(row, null);
+      }
+      prefetched.reopenTree();
+      plain.reopenTree();
+      assertThat(prefetched.store.valuesByKey).isEqualTo(plain.store.valuesByKey);
+    }
   }
 
   @Test

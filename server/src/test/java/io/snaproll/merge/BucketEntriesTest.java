@@ -70,6 +70,24 @@ final class BucketEntriesTest {
     }
   }
 
+  /** Four in ten changes of a large tree pass a page of over 1 KiB. */
+  @Test
+  void aSmallBatchHoldsValuesOfSeveralKilobytes() throws IOException {
+    try (FileKeyIndexFactory factory = createFactory()) {
+      BucketEntries entries = writeEntries(factory, 1_300);
+      List<String> keys = expectedValues.keySet().stream().sorted().limit(128).toList();
+      KeyBatch batch =
+          KeyBatch.concatenate(keys.stream().map(BucketEntriesTest::encodeKey).toList());
+
+      byte[][] values = entries.getAll(batch, 0, keys.size());
+
+      for (int i = 0; i < values.length; i++) {
+        byte[] expected = expectedValues.get(keys.get(i));
+        assertThat(values[i]).isEqualTo(expected.length > 4096 ? KeyIndex.OMITTED_VALUE : expected);
+      }
+    }
+  }
+
   private FileKeyIndexFactory createFactory() throws IOException {
     return new FileKeyIndexFactory(directory, MergeModel.createLake(new HeapStore()));
   }

@@ -38,7 +38,10 @@ class EntryView {
 
   /** Returns what {@link KeyIndex#getAll} sets in a batch of {@code batchSize} keys. */
   final byte[] copyBatchedValue(int batchSize) {
-    return batchSize > 1 && end - valueOffset > KeyIndex.MAX_BATCHED_VALUE_BYTES
+    int length = end - valueOffset;
+    return batchSize > 1
+            && length > KeyIndex.MAX_BATCHED_VALUE_BYTES
+            && (long) length * batchSize > KeyIndex.MAX_SMALL_BATCH_BYTES
         ? KeyIndex.OMITTED_VALUE
         : copyValue();
   }

@@ -10,8 +10,11 @@ import org.jspecify.annotations.Nullable;
  * CorruptDataException from any method means that the local copy is damaged.
  */
 public interface KeyIndex {
-  /** The longest value that {@link #getAll} returns for one of several keys. */
+  /** The longest value that {@link #getAll} returns for one of 512 or more keys. */
   int MAX_BATCHED_VALUE_BYTES = 1024;
+
+  /** Among fewer keys, a value may have an equal share of these bytes. */
+  int MAX_SMALL_BATCH_BYTES = 512 * MAX_BATCHED_VALUE_BYTES;
 
   /** Stands, by its identity, for a longer value. */
   @SuppressWarnings("MutablePublicArray")

@@ -23,8 +23,6 @@ final class Lookup {
   /** Bounds the heap for blocks from the lake. Further ones are read one at a time. */
   private static final long MAX_OVERLAPPED_LAKE_BYTES = 4 << 20;
 
-  private static final int PREFETCHED_BLOCK_COUNT = 16;
-
   /** {@code download} is set if only the lake has the extent. */
   private record Read(int valueIndex, int runIndex, Extent extent, @Nullable RunDownload download) {
     BlockId getBlockId() {
@@ -85,13 +83,16 @@ final class Lookup {
       Run run = runs.get(runIndex);
       int candidateCount = run.locateAll(hashes, count, candidates, extents);
       boolean isMappable = candidateCount > 0 && extents[0].isBlock() && run.getDownload() == null;
+      boolean isLoaded = false;
       for (int i = 0; i < candidateCount; i++) {
-        if (isMappable && i % PREFETCHED_BLOCK_COUNT == 0) {
-          int end = Math.min(candidateCount, i + PREFETCHED_BLOCK_COUNT);
-          run.file().mapping.prefetchBlocks(extents, i, end);
+        if (isMappable && i % RunMapping.MAX_LOADED_BLOCK_COUNT == 0) {
+          int end = Math.min(candidateCount, i + RunMapping.MAX_LOADED_BLOCK_COUNT);
+          isLoaded = run.file().mapping.tryLoadBlocks(extents, i, end);
         }
         int index = candidates[i];
-        if (startRead(valueIndexes[index], runIndex, extents[i], isMappable)) {
+        if (isLoaded
+            ? searchLoadedBlock(valueIndexes[index], run, extents[i])
+            : startRead(valueIndexes[index], runIndex, extents[i], isMappable)) {
           count--;
           valueIndexes[index] = valueIndexes[count];
           hashes[index] = hashes[count];
@@ -112,9 +113,6 @@ final class Lookup {
       return false;
     }
     Run run = runs.get(runIndex);
-    if (isMappable && run.file().mapping.tryCopyBlock(extent, reserveBlock(extent))) {
-      return searchBlock(valueIndex, run, extent);
-    }
     RunDownload download = run.findDownload(extent.fileOffset(), extent.length());
     Read read = new Read(valueIndex, runIndex, extent, download);
     if (download == null) {
@@ -163,6 +161,11 @@ final class Lookup {
     }
     MemorySegment.copy(content, JAVA_BYTE, 0, reserveBlock(extent), 0, extent.length());
     return searchBlock(read.valueIndex(), run, extent);
+  }
+
+  private boolean searchLoadedBlock(int valueIndex, Run run, Extent extent) throws IOException {
+    run.file().mapping.copyBlock(extent, reserveBlock(extent));
+    return searchBlock(valueIndex, run, extent);
   }
 
   private byte[] reserveBlock(Extent extent) {

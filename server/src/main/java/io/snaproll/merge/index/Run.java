@@ -116,13 +116,17 @@ final class Run implements AutoCloseable {
     for (int i = 0; i < count && slots != null; i++) {
       bits |= slots.get(JAVA_BYTE, computeSlotOffset(hashes[i]));
     }
-    Prefetch.consume(bits);
     int candidateCount = 0;
     for (int i = count - 1; i >= 0; i--) {
       candidates[candidateCount] = i;
       candidateCount +=
           slots == null || Slots.mayContain(slots, computeSlotOffset(hashes[i]), hashes[i]) ? 1 : 0;
     }
+    // A block ends where the next slot's starts.
+    for (int i = 0; i < candidateCount && slots != null; i++) {
+      bits |= slots.get(JAVA_BYTE, computeSlotOffset(hashes[candidates[i]]) + SLOT_BYTES);
+    }
+    Prefetch.consume(bits);
     for (int i = 0; i < candidateCount; i++) {
       extents[i] = requireNonNull(locateUnderLock(hashes[candidates[i]]));
     }

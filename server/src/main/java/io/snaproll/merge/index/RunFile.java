@@ -15,6 +15,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,10 @@ final class RunFile implements AutoCloseable {
   private final int descriptor;
 
   RunFile(Path path) throws IOException {
+    this(path, System::nanoTime);
+  }
+
+  RunFile(Path path, LongSupplier clockNanos) throws IOException {
     this.path = path;
     sizeBytes = Files.size(path);
     try (Arena arena = Arena.ofConfined()) {
@@ -72,7 +77,7 @@ final class RunFile implements AutoCloseable {
       throw new IOException("cannot open " + path + "; check its mode and the open-file limit");
     }
     advise(0, 0, POSIX_FADV_RANDOM);
-    mapping = new RunMapping(descriptor, sizeBytes);
+    mapping = new RunMapping(descriptor, sizeBytes, clockNanos);
   }
 
   /**

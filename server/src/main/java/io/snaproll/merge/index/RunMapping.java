@@ -6,30 +6,38 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.util.Objects.requireNonNull;
 
 import io.snaproll.merge.index.Run.Extent;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the blocks of a run without a system call while the page cache has the file. A page fault
- * would wait for the disk, and could overlap with no other read. So a sample of the reads still
- * uses {@link RunFile#tryRead}, and after a miss all do, until many in a row have hit. See
- * journal/operator-speed.md.
+ * would wait for the disk, and could overlap with no other read. So after loads that were slow, a
+ * sample of the reads uses {@link RunFile#tryRead}, and after a miss all do, until many in a row
+ * have hit. See journal/operator-speed.md.
  *
  * <p>The memory is accessed only under this object's lock, so it needs no arena; see {@link
  * DirectoryCache}. The JVM reports a page that the kernel cannot supply as an InternalError.
  */
 final class RunMapping implements AutoCloseable {
-  private static final int READS_PER_SAMPLE = 16;
+  /** Bounds the page faults that one call of {@link #tryLoadBlocks} waits for. */
+  static final int MAX_LOADED_BLOCK_COUNT = 16;
+
+  private static final int SAMPLE_READ_COUNT = 16;
+
+  /** Five times what resident blocks take, and less than one read of a disk. */
+  private static final long MAX_RESIDENT_LOAD_NANOS = 40_000;
 
   /** At any miss rate, fewer than 3 reads in 1,000 are page faults. */
   private static final int HITS_AFTER_MISS = 1_024;
 
-  private static final int PREFETCH_STRIDE_BYTES = 256;
-  private static final int MAX_PREFETCH_BYTES = 2_048;
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_PREFETCH_BYTES = 4_096;
   private static final int PROT_READ = 1;
   private static final int MAP_SHARED = 1;
   private static final long MAP_FAILED = -1;
@@ -47,11 +55,12 @@ final class RunMapping implements AutoCloseable {
 
   private final int descriptor;
   private final long sizeBytes;
+  private final LongSupplier clockNanos;
   private @Nullable MemorySegment content;
-  private int requiredHitCount = READS_PER_SAMPLE;
-  private int readCount;
+  private int requiredHitCount = SAMPLE_READ_COUNT;
 
-  RunMapping(int descriptor, long sizeBytes) {
+  RunMapping(int descriptor, long sizeBytes, LongSupplier clockNanos) {
+    this.clockNanos = clockNanos;
     this.descriptor = descriptor;
     this.sizeBytes = sizeBytes;
   }
@@ -66,34 +75,40 @@ final class RunMapping implements AutoCloseable {
   }
 
   /**
-   * Overlaps the cache misses of the next reads, which are those of {@code extents} from {@code
-   * start} to before {@code end}.
+   * Overlaps the cache misses of {@code extents} from {@code start} to before {@code end}, for
+   * {@link #copyBlock}. Returns false if the caller must read them with system calls.
    */
-  synchronized void prefetchBlocks(Extent[] extents, int start, int end) {
+  synchronized boolean tryLoadBlocks(Extent[] extents, int start, int end) {
     MemorySegment mapped = content;
     if (mapped == null || requiredHitCount > 0) {
-      return;
+      return false;
     }
+    long startNanos = clockNanos.getAsLong();
     long bits = 0;
+    // The walks of the page tables take longest, and overlap only in a loop as short as this.
     for (int i = start; i < end; i++) {
-      // Loading the sample would make it a hit.
-      boolean isSample = (readCount + 1 + i - start) % READS_PER_SAMPLE == 0;
-      int length = isSample ? 0 : Math.min(extents[i].length(), MAX_PREFETCH_BYTES);
-      for (int offset = 0; offset < length; offset += PREFETCH_STRIDE_BYTES) {
-        bits |= mapped.get(JAVA_BYTE, extents[i].fileOffset() + offset);
+      long offset = extents[i].fileOffset();
+      bits |=
+          mapped.get(JAVA_BYTE, offset) | mapped.get(JAVA_BYTE, offset + extents[i].length() - 1);
+    }
+    for (int i = start; i < end; i++) {
+      MemorySegment block = mapped.asSlice(extents[i].fileOffset(), extents[i].length());
+      int length = Math.min(extents[i].length(), MAX_PREFETCH_BYTES);
+      for (int offset = 0; offset < length; offset += CACHE_LINE_BYTES) {
+        bits |= block.get(JAVA_BYTE, offset);
       }
     }
     Prefetch.consume(bits);
+    if (clockNanos.getAsLong() - startNanos > MAX_RESIDENT_LOAD_NANOS) {
+      requiredHitCount = SAMPLE_READ_COUNT;
+    }
+    return true;
   }
 
-  /** Copies a block to {@code target}, or returns false if the caller must use a system call. */
-  synchronized boolean tryCopyBlock(Extent extent, byte[] target) {
-    MemorySegment mapped = content;
-    if (mapped == null || requiredHitCount > 0 || ++readCount % READS_PER_SAMPLE == 0) {
-      return false;
-    }
-    MemorySegment.copy(mapped, JAVA_BYTE, extent.fileOffset(), target, 0, extent.length());
-    return true;
+  /** Copies a block that {@link #tryLoadBlocks} has loaded. */
+  synchronized void copyBlock(Extent extent, byte[] target) {
+    MemorySegment.copy(
+        requireNonNull(content), JAVA_BYTE, extent.fileOffset(), target, 0, extent.length());
   }
 
   @Override
