@@ -22,7 +22,10 @@ An archived shard is now mapped without the discarded views. Otherwise a read th
 **Cost.** Three nodes of 768 MiB and two processors, 8 shards with two replicas, 595,000 rows; one run at a load average of about 40. The first read of a tag took 3.7 s, and 8.2 s including a node's restart.
 That erasure also took the sort column and the time of 5,000 rows, which moved them to another shard. Every row equalled a model's, and `verify --tag` agreed.
 
-**What remains.** The Iceberg table omits these tags. Its publisher learns a tag's days only from the shards, so each erasure and each restart would compute every tag again, and the tags would vanish meanwhile.
-It needs a stored record of each tag's days, and file names that tell rows from before an erasure from those after it.
+**Iceberg.** The publisher reads such a tag like any caller, and asks for one computation at a time. A new publisher takes the tag's days from the last version, or each restart would compute all tags again, and they would vanish meanwhile.
+The files have the id of the table's first view since the erasure. So that erasure does not wait for their deletion, and the next one does.
+Each erasure in the table therefore costs a pass over its events for each tag, on low-priority threads. One pass that yields the differences between all tags would be the next step; no lake with many tags was measured.
 
-**Tests.** `EraseAfterChangesTest.tagKeepsItsCurrentRowsWithoutTheErasedValue` and `CurrentRowsTest.erasureRemovesAValueFromAllCurrentRowsAndKeepsTheTagsViews`. `CurrentRowsTest.icebergKeepsATagFromBeforeAnErasure` is expected to fail.
+**What remains.** A tag whose snapshot lies between an erasure's start and the end of the new backfill has no current rows, as during any backfill (`TaggedViewTest.viewIsBuiltAtAnEarlierTag`).
+
+**Tests.** `EraseAfterChangesTest.tagKeepsItsCurrentRowsWithoutTheErasedValue` and `CurrentRowsTest.erasureRemovesAValueFromAllCurrentRowsAndKeepsTheTagsViews`.

@@ -44,6 +44,7 @@ final class TablePublisher {
   private final Context context;
   private final View rows;
   private final CurrentTable table;
+  private final RecomputedTags recomputedTags;
   private final Map<Long, TableState> taggedStates = new HashMap<>();
   private List<Hold> publishedTags = List.of();
   private @Nullable TableState newest;
@@ -57,6 +58,7 @@ final class TablePublisher {
     this.context = context;
     this.rows = rows;
     table = new CurrentTable(context.lake, rows.name(), context.environment::monotonicMillis);
+    recomputedTags = new RecomputedTags(context.lake.catalog(), context.reader, table, rows);
   }
 
   /** A new tag does not wait for the export of the newest snapshot, which may take longer. */
@@ -76,6 +78,7 @@ final class TablePublisher {
     // Another node may have published a later snapshot. After a failure, this one may have expired.
     TableState previous = table.beginRound() ? newest : null;
     newest = null;
+    recomputedTags.beginRound(previous == null);
     NavigableMap<Long, SnapshotDays> daysBySnapshotId = new TreeMap<>();
     boolean hasAllTags = true;
     for (Hold tag : tags) {
@@ -113,46 +116,54 @@ final class TablePublisher {
   }
 
   /**
-   * Leaves out a snapshot that has no current rows, has them by another time column, or precedes an
-   * erasure. Returns false if it cannot be read yet, as while it is rebuilt.
+   * Leaves out a snapshot that has no current rows, or has them by another time column. Returns
+   * false if it cannot be read yet, as while it is rebuilt.
    */
   private boolean tryExportTag(long snapshotId, Map<Long, SnapshotDays> daysBySnapshotId)
       throws IOException {
-    if (hasDiscardedRows(snapshotId)) {
+    View discarded = findDiscardedRows(snapshotId);
+    if (snapshotId == 0 || (discarded != null && !hasSamePartitions(discarded))) {
       return true;
     }
     try {
       TableState state = taggedStates.get(snapshotId);
       if (state == null) {
-        state = context.reader.readState(rows.name(), "snapshot=" + snapshotId);
+        state =
+            discarded == null
+                ? context.reader.readState(rows.name(), "snapshot=" + snapshotId)
+                : recomputedTags.findState(snapshotId, discarded);
       }
-      if (snapshotId > 0
-          && !hasDiscardedRows(snapshotId)
-          && findTimeFieldId(state.rows()) == findTimeFieldId(rows)
-          && state.rows().tables().getFirst().id() == rows.tables().getFirst().id()) {
+      if (state != null && hasSamePartitions(state.rows())) {
         daysBySnapshotId.put(snapshotId, exportDays(state, () -> {}));
         taggedStates.put(snapshotId, state);
       }
-      return true;
+      return state != null;
     } catch (RequestException e) {
       if (e.code() == ErrorCode.NOT_FOUND) {
         return true;
       }
-      // A tag that is in the table must not vanish because of a transient refusal.
-      if (context.states.get().getRebuilds().findRebuild(snapshotId) == null) {
+      if (discarded != null) {
+        recomputedTags.recordRefusal();
+      } else if (context.states.get().getRebuilds().findRebuild(snapshotId) == null) {
+        // A tag that is in the table must not vanish because of a transient refusal.
         throw e;
       }
       return false;
     }
   }
 
-  private boolean hasDiscardedRows(long snapshotId) {
+  private @Nullable View findDiscardedRows(long snapshotId) {
     SchemaCatalog.Versions versions = context.lake.catalog().getVersions();
     return versions
         .findSchema(snapshotId)
         .findView(rows.name())
         .filter(view -> versions.isDiscarded(view, snapshotId))
-        .isPresent();
+        .orElse(null);
+  }
+
+  private boolean hasSamePartitions(View other) {
+    return findTimeFieldId(other) == findTimeFieldId(rows)
+        && other.tables().getFirst().id() == rows.tables().getFirst().id();
   }
 
   private static int findTimeFieldId(View view) {

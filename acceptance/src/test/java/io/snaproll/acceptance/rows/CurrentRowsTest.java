@@ -16,7 +16,6 @@ import io.snaproll.acceptance.harness.Launcher;
 import io.snaproll.acceptance.harness.Node;
 import io.snaproll.acceptance.harness.Response;
 import io.snaproll.acceptance.rows.OrderModel.Order;
-import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -225,44 +224,34 @@ class CurrentRowsTest {
           .isEqualTo(formatJson("[[1,null],[2,'nörd']]"));
       assertThat(client.sendWithRetries("GET", "/v1/rollups/notes?tag=before", "").getRows())
           .isEqualTo(formatJson("[[1,1,7,'1969-12-31',1.25,null],[2,1,7,null,-2.50,'nörd']]"));
+      iceberg.waitForMetadata("the tag", metadata -> metadata.path("refs").has("before"));
+      assertThat(iceberg.readLines("before", "id,due,price,tag", "true"))
+          .containsExactlyInAnyOrder("1,1969-12-31,1.25,None", "2,None,-2.50,nörd");
+      Launcher.Result verify = cluster.runVerify("--tag=before");
+      assertThat(verify.exitCode()).as(verify.getOutput()).isZero();
       cluster.killAllNodes();
       Directories.deleteDirectory(cluster.getNode(0).getDataDirectory());
       cluster.startAllNodes();
       assertThat(client.sendWithRetries("GET", "/v1/rollups/totals?tag=before", "").getRows())
           .isEqualTo("[[7,-1.25]]");
+      iceberg.waitUntilPublished(commitNotes(client, "{'id':4,'version':1,'seller_id':8}\n"));
+      assertThat(iceberg.readLines("before", "id", "true")).hasSize(2);
+      assertThat(ValueSearch.listFilesWithText(cluster.getLakeDirectory(), "nörd")).isNotEmpty();
+
+      String erasure = formatJson("{'table':'notes','columns':['tag'],'keys':[['2']]}");
+      client.sendWithRetries("POST", "/v1/erasure", erasure).requireStatus(200);
+      waitUntil(
+          "the erasure is complete",
+          () -> client.getPath("/v1/erasure").body().contains("complete"));
+      assertThat(ValueSearch.listFilesWithText(cluster.getLakeDirectory(), "nörd")).isEmpty();
+      iceberg.waitForMetadata("the tag", metadata -> metadata.path("refs").has("before"));
+      assertThat(iceberg.readLines("before", "tag", "true")).containsExactly("None", "None");
 
       changeSchema(client, "ALTER TABLE notes RESET (time_column, sort_columns)");
       client.queryRollup("notes").requireStatus(404);
       waitUntil(
           "the Iceberg table is deleted",
           () -> Directories.listFiles(iceberg.tableDirectory()).isEmpty());
-    }
-  }
-
-  @Test
-  @ExpectedFailure("the references after the erasure")
-  void icebergKeepsATagFromBeforeAnErasure() {
-    try (Cluster cluster = configureCluster().addNodes(1).startCluster()) {
-      ApiClient client = cluster.getClient(0);
-      IcebergScan iceberg = openIceberg(cluster, "orders");
-      changeSchema(client, "ALTER TABLE orders ADD COLUMN email VARCHAR; " + ENABLE_DDL);
-      waitUntilReadable(client, "orders?limit=1");
-      model.commitEvents(client, 10);
-      client.sendWithRetries("PUT", "/v1/tags/before", "{}").requireStatus(201);
-      iceberg.waitForMetadata("the tag", metadata -> metadata.path("refs").has("before"));
-
-      String erasure = formatJson("{'table':'orders','columns':['email'],'keys':[['absent']]}");
-      client.sendWithRetries("POST", "/v1/erasure", erasure).requireStatus(200);
-      iceberg.waitUntilPublished(model.commitEvents(client, 10));
-
-      iceberg.waitForMetadata(
-          "a version",
-          metadata -> {
-            assertThat(metadata.path("refs").propertyNames())
-                .as("the references after the erasure")
-                .contains("before");
-            return true;
-          });
     }
   }
 

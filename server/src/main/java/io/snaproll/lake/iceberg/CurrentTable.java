@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.Lake;
+import io.snaproll.lake.PublishedRows;
 import io.snaproll.lake.iceberg.DayFile.Day;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
@@ -122,6 +123,29 @@ public final class CurrentTable {
   /** Returns null unless the store has all rows of {@code day}. */
   public @Nullable List<DayFile> findFiles(Day day) {
     return completeDays.get(day);
+  }
+
+  /** Returns null unless the last version has that snapshot, and the store has all its files. */
+  public @Nullable Days findPublishedDays(long snapshotId) {
+    PublishedRows rows;
+    try {
+      rows = CurrentTableReader.findRows(store, tableKey.substring(PREFIX.length()), snapshotId);
+    } catch (IOException | RuntimeException _) {
+      return null; // Iceberg reports damaged metadata with many types, and the round replaces it.
+    }
+    if (rows == null || rows.snapshotId() != snapshotId) {
+      return null;
+    }
+    List<Day> days = new ArrayList<>();
+    for (PublishedRows.File file : rows.files()) {
+      DayFile parsed = DayFile.tryParse(file.key());
+      if (parsed == null || findFiles(parsed.day()) == null) {
+        return null;
+      }
+      days.add(parsed.day());
+    }
+    days.sort(Comparator.comparing(Day::epochDay, Comparator.nullsLast(Comparator.naturalOrder())));
+    return Days.copyOf(days.stream().distinct().toList());
   }
 
   private Set<DayFile> collectFiles(Days days) {

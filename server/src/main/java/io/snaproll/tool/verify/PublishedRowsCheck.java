@@ -4,8 +4,10 @@ import static io.snaproll.tool.verify.Sql.joinList;
 import static io.snaproll.tool.verify.Sql.quoteName;
 import static java.util.Objects.requireNonNull;
 
+import io.snaproll.lake.Erasures;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.PublishedRows;
+import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
 import io.snaproll.tool.verify.AnswerComparator.Comparison;
@@ -24,11 +26,12 @@ record PublishedRowsCheck(Lake lake, Workspace workspace, DuckDb database, Print
       throws IOException {
     long snapshotId = published.snapshotId();
     SnapshotSql snapshot = SnapshotSql.load(lake, snapshotId);
+    SchemaCatalog.Versions versions = lake.catalog().getVersions();
     View view =
-        lake.catalog()
-            .getVersions()
-            .findShardSchema(snapshotId)
+        snapshot
+            .getSchema()
             .findView(tableName)
+            .filter(rows -> !versions.isDiscarded(rows, snapshotId) || !isBeingErased(rows))
             .orElseThrow(() -> new IOException("an erasure is replacing its rows"));
     Table table = snapshot.getSchema().tables().get(view.tables().getFirst().id());
     log.printf("%s: comparing the Iceberg table at snapshot %d%n", view, snapshotId);
@@ -59,6 +62,12 @@ record PublishedRowsCheck(Lake lake, Workspace workspace, DuckDb database, Print
   }
 
   /** It comes before the recompute, which may outlast the files. */
+  private boolean isBeingErased(View rows) {
+    Erasures erasures = lake.catalog().getErasures();
+    return erasures.phase() != Erasures.Phase.COMPLETE
+        && erasures.last().tableId() == rows.tables().getFirst().id();
+  }
+
   private void loadFiles(View view, PublishedRows published) throws IOException {
     database.execute(
         "CREATE OR REPLACE TABLE _published (%s, _day DATE)"
