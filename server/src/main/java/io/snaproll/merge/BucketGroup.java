@@ -18,6 +18,7 @@ final class BucketGroup<B extends Bucket> {
   }
 
   private final MergeContext context;
+  private final DownloadWaits downloadWaits;
   private final Generation generation;
   private final BucketFactory<B> factory;
   private final Map<Integer, B> bucketsById = new LinkedHashMap<>();
@@ -25,6 +26,7 @@ final class BucketGroup<B extends Bucket> {
 
   BucketGroup(MergeContext context, Generation generation, BucketFactory<B> factory) {
     this.context = context;
+    downloadWaits = new DownloadWaits(context);
     this.generation = generation;
     this.factory = factory;
   }
@@ -62,6 +64,7 @@ final class BucketGroup<B extends Bucket> {
   }
 
   private void addPipeline(BucketReplica replica) {
-    pipelines.add(new MergePipeline(context, replica, generation::findLastSnapshotId));
+    pipelines.add(
+        new MergePipeline(context, downloadWaits, replica, generation::findLastSnapshotId));
   }
 }

@@ -428,7 +428,7 @@ final class BucketReplica {
       if (context.lake().schema().version() > 0) {
         startLargeCompaction();
       }
-      List<Member> owners = context.bucketOwners().listHealthyOwners(bucketId);
+      List<Member> owners = context.listCheckpointWriters(bucketId);
       // The first checkpoint of a new bucket uploads every run.
       boolean awaitsDownload =
           missingBytes > 0 && context.lake().getBucketLayout().isPending(bucketId);

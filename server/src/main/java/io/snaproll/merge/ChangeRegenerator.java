@@ -19,6 +19,7 @@ final class ChangeRegenerator {
 
   private final MergeContext context;
   private final KeyIndexFactory factory;
+  private final DownloadWaits downloadWaits;
   private final Map<Integer, ScratchBucket> bucketsById = new LinkedHashMap<>();
   private final List<MergePipeline> pipelines = new ArrayList<>();
 
@@ -31,6 +32,7 @@ final class ChangeRegenerator {
   ChangeRegenerator(MergeContext context, KeyIndexFactory factory) {
     this.context = context;
     this.factory = factory;
+    downloadWaits = new DownloadWaits(context);
     lastActiveMillis = context.getNowMillis();
   }
 
@@ -80,7 +82,9 @@ final class ChangeRegenerator {
           factory,
           new Generation(context.lake(), Generation.ANY),
           bucketId,
-          replica -> pipelines.add(new MergePipeline(context, replica, () -> lastSnapshotId)));
+          replica ->
+              pipelines.add(
+                  new MergePipeline(context, downloadWaits, replica, () -> lastSnapshotId)));
     }
 
     @Override

@@ -15,6 +15,7 @@ import io.snaproll.lake.Snapshot;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.FailureLog;
 import io.snaproll.runtime.MemoryAccount;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -68,6 +69,7 @@ record MergeContext(
   private static final int DOWNLOAD_THREAD_COUNT = 8;
   private static final int CHECKPOINT_THREAD_COUNT = 2;
   private static final long MAX_CAUGHT_UP_LAG_MILLIS = 1_000;
+  private static final long MAX_CHECKPOINT_WRITER_LAG_MILLIS = 10_000;
 
   /** Several flush intervals, in which a disk that is still full fails again. */
   private static final long INDEX_FAILURE_LIFETIME_MILLIS = 60_000;
@@ -193,11 +195,37 @@ record MergeContext(
         .count();
   }
 
-  /** The shards get the link and the processors first, unless they need this replica's changes. */
+  /** Returns whether a live owner has a bucket's whole index, at {@code minSnapshotId} or later. */
+  boolean hasRestoredOwner(int bucketId, long minSnapshotId) {
+    return bucketOwners.listLiveOwners(bucketId).stream()
+        .map(owner -> peers.getMergeProgress(owner).getRestoredSnapshotId(bucketId))
+        .anyMatch(snapshotId -> snapshotId >= minSnapshotId);
+  }
+
+  /**
+   * Returns the healthy owners, without those that download or replay unless that is all. Their
+   * checkpoints would be no later than the lake's.
+   */
+  List<Member> listCheckpointWriters(int bucketId) {
+    List<Member> owners = bucketOwners.listHealthyOwners(bucketId);
+    List<Member> currentOwners =
+        owners.stream()
+            .filter(
+                owner ->
+                    log.wasNewestWithin(
+                        peers.getMergeProgress(owner).getRestoredSnapshotId(bucketId),
+                        MAX_CHECKPOINT_WRITER_LAG_MILLIS))
+            .toList();
+    return currentOwners.isEmpty() ? owners : currentOwners;
+  }
+
+  /** The download of the shards gets the link first, unless they need this replica's changes. */
   boolean shouldYieldToShards(int bucketId) {
-    return !peers.getServeProgress(self).hasCaughtUp()
+    Peers.ServeProgress progress = peers.getServeProgress(self);
+    return progress.snapshotId() < 0
+        && progress.catchUpSnapshotId() < 0
         && !log.getState().getMembership().getShardIds(self.nodeId()).isEmpty()
-        && countRestoredOwners(bucketId) > 0;
+        && hasRestoredOwner(bucketId, 0);
   }
 
   /** Any thread may call it. */

@@ -20,9 +20,7 @@ final class MergePipeline {
   private static final Logger LOG = LoggerFactory.getLogger(MergePipeline.class);
   private static final long MIN_JOIN_DISTANCE = 1_024;
   private static final long MAX_START_DELAY_MILLIS = 500;
-
-  /** Under a minute at 100 MB/s. */
-  private static final long MAX_AWAITED_DOWNLOAD_BYTES = 4L << 30;
+  private static final long NOT_WAITING = Long.MAX_VALUE;
 
   /** A smaller step costs less than waking other threads and moving its rows to their caches. */
   private static final int MIN_ROWS_PER_TASK = 2_048;
@@ -37,6 +35,7 @@ final class MergePipeline {
   private static final int MAX_CHECKED_SNAPSHOT_COUNT = 64;
 
   private final MergeContext context;
+  private final DownloadWaits downloadWaits;
   private final List<BucketReplica> replicas = new ArrayList<>();
   private final List<Runnable> completions = new ArrayList<>();
   private final long createMillis;
@@ -44,6 +43,8 @@ final class MergePipeline {
   private final int stage;
   private final PipelineInput input;
   private int runningTaskCount;
+  private long waitStartMillis = NOT_WAITING;
+  private boolean hasFinishedWait;
   private boolean live;
   private boolean hasBackfillStep;
 
@@ -54,8 +55,13 @@ final class MergePipeline {
    * {@code lastSnapshotId} is the end of a regeneration or a generation, or else {@link
    * ChangeFeed#END_OF_LOG}.
    */
-  MergePipeline(MergeContext context, BucketReplica replica, LongSupplier lastSnapshotId) {
+  MergePipeline(
+      MergeContext context,
+      DownloadWaits downloadWaits,
+      BucketReplica replica,
+      LongSupplier lastSnapshotId) {
     this.context = context;
+    this.downloadWaits = downloadWaits;
     createMillis = context.getNowMillis();
     maxSealedBytes =
         2 * BufferLimits.of(context.environment(), context.lake()).maxOverlappedBytes();
@@ -115,7 +121,7 @@ final class MergePipeline {
       return;
     }
     boolean hasOtherWork = !isNodeStarting || context.self().hasRole(Member.Role.SERVE);
-    if (!live && hasOtherWork && !hasUnfinishedMerge() && shouldAwaitDownloads()) {
+    if (!live && hasOtherWork && !hasUnfinishedMerge() && awaitDownloads()) {
       return;
     }
     MergeContext.Workers workers =
@@ -151,17 +157,28 @@ final class MergePipeline {
         : distance <= Math.max(MIN_JOIN_DISTANCE, context.getLatestSnapshotId() - snapshotId);
   }
 
-  /**
-   * A replay's lookups in the lake take processors from this node's queries and slow the download
-   * that ends them, so they are worthwhile only without another replica or for a long download.
-   */
-  private boolean shouldAwaitDownloads() {
-    long missingBytes = replicas.stream().mapToLong(BucketReplica::getMissingBytes).sum();
-    return missingBytes > 0
-        && missingBytes <= MAX_AWAITED_DOWNLOAD_BYTES
-        && replicas.stream().noneMatch(BucketReplica::hasWaitingSubscriber)
-        && replicas.stream()
-            .allMatch(replica -> context.countRestoredOwners(replica.getBucketId()) > 0);
+  /** Returns true too if it has stopped the replicas, which are then opened from checkpoints. */
+  private boolean awaitDownloads() {
+    if (downloadWaits.shouldWait(replicas)) {
+      waitStartMillis = Math.min(waitStartMillis, context.getNowMillis());
+      hasFinishedWait = false;
+      return true;
+    }
+    if (hasFinishedWait) {
+      return false;
+    }
+    long waitMillis = waitStartMillis == NOT_WAITING ? 0 : context.getNowMillis() - waitStartMillis;
+    waitStartMillis = NOT_WAITING;
+    hasFinishedWait = true;
+    if (!downloadWaits.finishWait(stage, replicas, waitMillis)) {
+      return false;
+    }
+    LOG.atInfo()
+        .addKeyValue("stage", stage)
+        .addKeyValue("wait_ms", waitMillis)
+        .log("Skipping to the index checkpoints that were written during the download");
+    replicas.forEach(BucketReplica::stop);
+    return true;
   }
 
   boolean hasMerged(long snapshotId) {

@@ -24,6 +24,7 @@ final class Disk implements AutoCloseable {
   private final Scheduler scheduler;
   private final Path directory;
   private long freeBytes = Long.MAX_VALUE;
+  private double downloadFailureRate = 0.6;
   private boolean full;
 
   Disk(Scheduler scheduler) {
@@ -49,6 +50,15 @@ final class Disk implements AutoCloseable {
   /** Sets the free space that the node measures; writes still succeed. */
   void setFreeBytes(long freeBytes) {
     this.freeBytes = freeBytes;
+  }
+
+  double getDownloadFailureRate() {
+    return downloadFailureRate;
+  }
+
+  /** Sets the fraction of the steps of an index download that fail. */
+  void setDownloadFailureRate(double failureRate) {
+    downloadFailureRate = failureRate;
   }
 
   boolean isFull() {

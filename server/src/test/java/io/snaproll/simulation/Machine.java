@@ -30,6 +30,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /** A host with a wall clock and disks, which runs the production {@link Node} in a process. */
 final class Machine {
@@ -57,6 +58,7 @@ final class Machine {
   private long clockErrorMillis;
   private long storeOutageEndMicros;
   private LongSupplier storeDelayMicros;
+  private ToLongFunction<String> readDelayMicros;
   private int logListingCount;
   private SimulatedProcess process;
   private Executor eventLoop;
@@ -305,6 +307,11 @@ final class Machine {
     storeDelayMicros = delayMicros;
   }
 
+  /** Passes the key of each read to {@code delayMicros}, and delays the read by the result. */
+  void interceptReads(ToLongFunction<String> delayMicros) {
+    readDelayMicros = delayMicros;
+  }
+
   void cutStore(long endMicros) {
     storeOutageEndMicros = Math.max(storeOutageEndMicros, endMicros);
   }
@@ -398,6 +405,9 @@ final class Machine {
     logListingCount += key.equals("boundary/") ? 1 : 0;
     if (storeDelayMicros != null) {
       process.sleep(storeDelayMicros.getAsLong());
+    }
+    if (readDelayMicros != null && step == SimulatedStore.Step.READ) {
+      process.sleep(readDelayMicros.applyAsLong(key));
     }
     WriteStall stall = writeStall;
     if (stall != null && step == SimulatedStore.Step.WRITE && key.startsWith(stall.keyPrefix())) {

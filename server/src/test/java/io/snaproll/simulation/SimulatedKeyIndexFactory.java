@@ -145,7 +145,7 @@ final class SimulatedKeyIndexFactory implements KeyIndexFactory {
     @Override
     public void downloadNextBlocks() throws IOException {
       // The delay of each retry lets merges and faults overlap the download.
-      if (scheduler.drawChance(0.6)) {
+      if (scheduler.drawChance(disk.getDownloadFailureRate())) {
         throw new IOException("injected failure of a download");
       }
       index.downloadNextBlocks();

@@ -214,7 +214,7 @@ final class SimulatedStore implements ObjectStore {
     }
   }
 
-  private static boolean isCalledFrom(String className) {
+  static boolean isCalledFrom(String className) {
     return StackWalker.getInstance()
         .walk(frames -> frames.anyMatch(f -> f.getClassName().endsWith("." + className)));
   }

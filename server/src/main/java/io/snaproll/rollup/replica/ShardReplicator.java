@@ -42,6 +42,9 @@ public final class ShardReplicator implements ShardReplay.Listener {
   /** Leaves a new process time to hear from the peers that serve later snapshots. */
   private static final long DISCOVERY_MILLIS = 1_000;
 
+  /** Leaves time to discover the peers, and outlasts their late heartbeats under load. */
+  private static final long OUTAGE_TIMEOUT_MILLIS = 3_000;
+
   /** Leaves time to discover the peers, and to measure the disk after a restore. */
   private static final long TAKEOVER_DELAY_MILLIS = 2_000;
 
@@ -82,6 +85,10 @@ public final class ShardReplicator implements ShardReplay.Listener {
 
   private volatile @Nullable ShardReplay replay;
   private volatile ServedShards served = ServedShards.NONE;
+
+  /** When every shard was last seen to be served by some node. */
+  private volatile long lastServedMillis;
+
   private boolean replayPublished;
   private boolean restoring;
 
@@ -105,11 +112,18 @@ public final class ShardReplicator implements ShardReplay.Listener {
     stableSnapshots = context.stableSnapshots();
     executor = environment.createExecutor("apply", 1);
     backgroundRestorer =
-        new ShardRestorer(context, this::canPublish, environment::createBackgroundExecutor);
-    foregroundRestorer = new ShardRestorer(context, this::canPublish, environment::createExecutor);
+        new ShardRestorer(
+            context,
+            this::canPublish,
+            this::mayAwaitDownload,
+            environment::createBackgroundExecutor);
+    foregroundRestorer =
+        new ShardRestorer(
+            context, this::canPublish, this::mayAwaitDownload, environment::createExecutor);
     pipeline = new PipelineProgress(lake, log::getState, peers);
     startMillis = environment.monotonicMillis();
     lastRestoreMillis = startMillis;
+    lastServedMillis = startMillis;
     waiters = new SnapshotWaiters();
     sliceReplicator =
         new SliceReplicator(environment, lake, log, transport, peers, context.memory(), executor);
@@ -195,6 +209,15 @@ public final class ShardReplicator implements ShardReplay.Listener {
             && restore.areShardsLevel()
             && snapshotId >= log.getState().getOldestRetainedSnapshotId()
             && snapshotId >= pipeline.findServedSnapshotId(ServeProgress::hasCaughtUp));
+  }
+
+  /** In an outage, tiles that wait for their parts of the segments are better than none. */
+  private boolean mayAwaitDownload() {
+    long nowMillis = environment.monotonicMillis();
+    if (pipeline.findServedSnapshotId(_ -> true) >= 0) {
+      lastServedMillis = nowMillis;
+    }
+    return nowMillis - lastServedMillis < OUTAGE_TIMEOUT_MILLIS;
   }
 
   private boolean isCurrent(long snapshotId) {

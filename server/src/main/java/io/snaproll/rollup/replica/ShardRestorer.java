@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -41,18 +42,25 @@ final class ShardRestorer {
   private final Lake lake;
   private final Peers peers;
   private final Predicate<ShardReplay> canHandOver;
+  private final BooleanSupplier mayAwaitDownload;
+  private final ChainDownloader downloader;
   private final Executor executor;
   private final ParallelApplier parallelApplier;
   private final BitSet deferredIds = new BitSet();
   private volatile @Nullable ShardReplay replay;
   private volatile long replayedSnapshotId = -1;
+  private volatile long startMillis;
 
+  /** While {@code mayAwaitDownload} is true, a restore first downloads all of its segments. */
   ShardRestorer(
       ShardReplay.Context context,
       Predicate<ShardReplay> canHandOver,
+      BooleanSupplier mayAwaitDownload,
       BiFunction<String, Integer, Executor> executorFactory) {
     this.context = context;
     this.canHandOver = canHandOver;
+    this.mayAwaitDownload = mayAwaitDownload;
+    downloader = new ChainDownloader(context, executorFactory);
     environment = context.environment();
     lake = context.lake();
     peers = context.peers();
@@ -71,11 +79,10 @@ final class ShardRestorer {
             context.memory().computeFreeBytes() / shardIds.cardinality());
     CheckpointCatalog catalog = context.catalog();
     replayedSnapshotId = -1;
+    startMillis = environment.monotonicMillis();
     peers.setLoadingShards(true);
-    catalog.executeIo(
-        () -> {
-          try {
-            catalog.getCheckpoints().listAllShards();
+    Runnable load =
+        () ->
             catalog.loadAll(
                 shardIds,
                 context.targetId(),
@@ -85,6 +92,11 @@ final class ShardRestorer {
                   peers.setLoadingShards(false);
                   executor.execute(() -> replay(shards, mode, callback));
                 });
+    catalog.executeIo(
+        () -> {
+          try {
+            catalog.getCheckpoints().listAllShards();
+            downloader.downloadChains(shardIds, mayAwaitDownload, load);
           } catch (IOException e) {
             peers.setLoadingShards(false);
             environment.recordJobFailure();
@@ -134,6 +146,8 @@ final class ShardRestorer {
       callback.accept(shards);
       return;
     }
+    long replayStartMillis = environment.monotonicMillis();
+    long firstSnapshotId = shards.stream().mapToLong(Shard::snapshotId).min().orElseThrow();
     ShardReplay.Listener listener =
         new ShardReplay.Listener() {
           @Override
@@ -144,6 +158,9 @@ final class ShardRestorer {
                   .addKeyValue("shard_count", shards.size())
                   .addKeyValue("snapshot_id", current.getSnapshotId())
                   .addKeyValue("mode", mode)
+                  .addKeyValue("checkpoint_id", firstSnapshotId)
+                  .addKeyValue("load_ms", replayStartMillis - startMillis)
+                  .addKeyValue("replay_ms", environment.monotonicMillis() - replayStartMillis)
                   .log("Restored shards");
               finish(current, shards);
             }

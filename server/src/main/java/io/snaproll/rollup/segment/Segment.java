@@ -117,6 +117,16 @@ public final class Segment {
     return file.isComplete();
   }
 
+  /** Returns whether the last line is intact. A download in order ends with it. */
+  public boolean hasLastLine() {
+    return file.hasLastLine();
+  }
+
+  /** Divides the file into ranges of about {@code rangeBytes} that share no extent. */
+  public List<ByteRange> splitContent(long rangeBytes) {
+    return file.splitContent(rangeBytes);
+  }
+
   /** Checks or fetches all of the file. */
   public void loadAll() throws IOException {
     file.loadRange(0, file.contentBytes());

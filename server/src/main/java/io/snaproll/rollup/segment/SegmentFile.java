@@ -16,8 +16,10 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.LongStream;
 
 /**
  * The {@link Lines} of a segment, mapped from a sparse local file. Every read checks the lines that
@@ -151,6 +153,18 @@ final class SegmentFile {
       }
     }
     return true;
+  }
+
+  boolean hasLastLine() {
+    return memory.byteSize() == 0 || isIntact(memory.byteSize() / STORED_BYTES - 1);
+  }
+
+  List<ByteRange> splitContent(long rangeBytes) {
+    long stepBytes =
+        Math.ceilDiv(rangeBytes, EXTENT_LINE_COUNT * STORED_BYTES) * EXTENT_CONTENT_BYTES;
+    return LongStream.iterate(0, start -> start < contentBytes(), start -> start + stepBytes)
+        .mapToObj(start -> new ByteRange(this, start, Math.min(start + stepBytes, contentBytes())))
+        .toList();
   }
 
   /** Two threads may fetch one extent at once; both write the same bytes. */
