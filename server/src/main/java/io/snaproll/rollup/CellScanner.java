@@ -115,13 +115,16 @@ public final class CellScanner {
     for (SeriesSelection selection : selections) {
       int firstPosition = nextPosition;
       nextPosition += selection.series().length;
-      CellConsumer shifted =
-          (position, startTime, slotMask, addends, shift) ->
-              consumer.accept(firstPosition + position, startTime, slotMask, addends, shift);
       if (selection.reader() instanceof LayeredReader reader) {
-        new LayeredScanner(reader, selection.series(), byTime, buffer, shifted).scanSeries();
+        LayeredScanner.scanSeries(
+            reader, selection.series(), firstPosition, byTime, buffer, consumer);
       } else {
-        scan(new SeriesSelection[] {selection}, byTime, buffer, shifted);
+        scan(
+            new SeriesSelection[] {selection},
+            byTime,
+            buffer,
+            (position, startTime, slotMask, addends, shift) ->
+                consumer.accept(firstPosition + position, startTime, slotMask, addends, shift));
       }
     }
   }
@@ -270,7 +273,7 @@ public final class CellScanner {
     return blocks;
   }
 
-  static Int2IntOpenHashMap indexPositions(int[] series) {
+  private static Int2IntOpenHashMap indexPositions(int[] series) {
     Int2IntOpenHashMap positions = new Int2IntOpenHashMap(series.length);
     for (int position = 0; position < series.length; position++) {
       positions.put(series[position], position);

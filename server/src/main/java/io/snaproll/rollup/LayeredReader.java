@@ -4,6 +4,8 @@ import static io.snaproll.rollup.segment.SegmentTable.ABSENT;
 
 import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.segment.ByteRange;
+import io.snaproll.rollup.segment.KeySearch;
+import io.snaproll.rollup.segment.LinePrefetcher;
 import io.snaproll.rollup.segment.MissingExtentException;
 import io.snaproll.rollup.segment.SegmentTable;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -14,7 +16,6 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -34,6 +35,9 @@ final class LayeredReader extends TableReader {
 
   private static final int MAX_SEPARATELY_LOADED_VALUE_COUNT = 64;
 
+  /** A scan of more shard values does not keep their keys, for which it reserves no memory. */
+  private static final int MAX_RESOLVED_VALUE_COUNT = 16;
+
   record ResolvedSeries(
       int unifiedIndex, byte[] key, DimensionValue[] values, int[] layerIndexes) {}
 
@@ -48,6 +52,7 @@ final class LayeredReader extends TableReader {
   /** By unified index, the series of a point query, whose keys are read only once. */
   private final Int2ObjectMap<ResolvedSeries> resolvedSeries = new Int2ObjectOpenHashMap<>(4);
 
+  private @Nullable LinePrefetcher prefetcher;
   private @Nullable List<LayeredSlice> slices;
   private @Nullable List<LayeredSlice> excessSlices;
 
@@ -175,6 +180,10 @@ final class LayeredReader extends TableReader {
 
   @Override
   long countKeyBytes(int seriesIndex) {
+    ResolvedSeries resolved = resolvedSeries.get(seriesIndex);
+    if (resolved != null) {
+      return resolved.key.length;
+    }
     int layer = base.findFirstLayer(seriesIndex);
     int index = seriesIndex - base.getFirstIndex(layer);
     return layer == layerCount
@@ -205,7 +214,7 @@ final class LayeredReader extends TableReader {
     int[] overlaySeries = overlay.trySelectSeries(filter, value, maxCount);
     IntArrayList selected = new IntArrayList();
     byte[] prefix = leading && value != null ? encodePrefix(filter, value) : null;
-    boolean resolved = prefix != null && tryResolveSeries(prefix, selected);
+    boolean resolved = prefix != null && tryResolveSeries(prefix, maxCount, selected::add);
     if (overlaySeries == null || (!resolved && !addBaseSeries(prefix, maxCount, selected::add))) {
       return null;
     }
@@ -250,6 +259,13 @@ final class LayeredReader extends TableReader {
 
   HeapReader overlay() {
     return overlay;
+  }
+
+  LinePrefetcher getPrefetcher() {
+    if (prefetcher == null) {
+      prefetcher = new LinePrefetcher();
+    }
+    return prefetcher;
   }
 
   List<LayeredSlice> getSlices(boolean excess) {
@@ -406,51 +422,38 @@ final class LayeredReader extends TableReader {
         : StoredKeys.encodePrefix(leadingValue);
   }
 
-  /**
-   * Adds the series whose keys have {@code prefix}, with one lookup in each layer, if they are few.
-   */
-  private boolean tryResolveSeries(byte[] prefix, IntArrayList selected) {
-    List<ResolvedSeries> found = new ArrayList<>();
-    for (int i = 0; i < layerCount; i++) {
-      int layer = i;
-      if (!base.layers()
-          .get(layer)
-          .tryVisitKeys(
-              prefix,
-              (key, index) ->
-                  internSeries(found, key, base.getFirstIndex(layer) + index).layerIndexes[layer] =
-                      index)) {
-        return false;
-      }
-    }
-    for (ResolvedSeries series : found) {
-      resolvedSeries.put(series.unifiedIndex, series);
-      selected.add(series.unifiedIndex);
-    }
-    return true;
+  /** Passes the series whose keys have {@code prefix}, with one lookup in each layer, if few. */
+  private boolean tryResolveSeries(byte[] prefix, int maxCount, IntConsumer visitor) {
+    return KeySearch.tryVisitKeys(
+        base.layers(),
+        prefix,
+        maxCount,
+        getPrefetcher(),
+        (key, layerIndexes) -> {
+          int layer = 0;
+          while (layerIndexes[layer] == ABSENT) {
+            layer++;
+          }
+          int index = base.getFirstIndex(layer) + layerIndexes[layer];
+          resolvedSeries.put(
+              index,
+              new ResolvedSeries(index, key, StoredKeys.decodeKey(layout(), key), layerIndexes));
+          visitor.accept(index);
+        });
   }
 
-  private ResolvedSeries internSeries(List<ResolvedSeries> found, byte[] key, int unifiedIndex) {
-    for (ResolvedSeries series : found) {
-      if (Arrays.equals(series.key, key)) {
-        return series;
-      }
-    }
-    int[] layerIndexes = new int[layerCount];
-    Arrays.fill(layerIndexes, ABSENT);
-    found.add(
-        new ResolvedSeries(unifiedIndex, key, StoredKeys.decodeKey(layout(), key), layerIndexes));
-    return found.getLast();
-  }
-
-  /** Passes the series of the base that have one of the filter's shard values, if it lists any. */
+  /** Passes the series of the base that can match, if the filter lists shard values, or all. */
   private void visitBaseSeries(SeriesFilter filter, IntConsumer visitor) {
-    if (filter.listsShardValues()) {
-      for (DimensionValue value : filter.values()) {
-        addBaseSeries(StoredKeys.encodePrefix(value), Integer.MAX_VALUE, visitor);
-      }
-    } else {
+    if (!filter.listsShardValues()) {
       addBaseSeries(null, Integer.MAX_VALUE, visitor);
+      return;
+    }
+    for (DimensionValue value : filter.values()) {
+      byte[] prefix = encodePrefix(filter, value);
+      if (filter.values().length > MAX_RESOLVED_VALUE_COUNT
+          || !tryResolveSeries(prefix, SERIES_BATCH_SIZE / filter.values().length, visitor)) {
+        addBaseSeries(prefix, Integer.MAX_VALUE, visitor);
+      }
     }
   }
 

@@ -182,7 +182,7 @@ final class SegmentFile {
     }
   }
 
-  private void checkResident(long firstLine, long lastLine) {
+  void checkResident(long firstLine, long lastLine) {
     if (Thread.currentThread() instanceof FastThreadLocalThread) {
       for (int i = (int) (firstLine / EXTENT_LINE_COUNT); i <= lastLine / EXTENT_LINE_COUNT; i++) {
         if (!residentFlags[i]) {
@@ -269,7 +269,7 @@ final class SegmentFile {
   }
 
   /** Makes the next load check every extent, because a fault rarely concerns one alone. */
-  private void forgetExtents() {
+  void forgetExtents() {
     for (int i = 0; i < loadedFlags.length(); i++) {
       loadedCount.addAndGet(-loadedFlags.getAndSet(i, 0));
     }
@@ -282,7 +282,7 @@ final class SegmentFile {
         new ByteRange(this, line * CONTENT_BYTES, (line + 1) * CONTENT_BYTES));
   }
 
-  private long getWord(long line, int index) {
+  long getWord(long line, int index) {
     return memory.get(WORD, line * STORED_BYTES + (long) index * Long.BYTES);
   }
 

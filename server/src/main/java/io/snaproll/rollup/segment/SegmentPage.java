@@ -25,7 +25,7 @@ public final class SegmentPage {
   private static final int BOUNDS_FIELD = 5;
 
   // A directory entry is the series index, the slot mask, and the result of createLocation.
-  private static final int DIRECTORY_ENTRY_LENGTH = 2;
+  static final int DIRECTORY_ENTRY_LENGTH = 2;
   private static final int DIRECTORY_ENTRY_BYTES = DIRECTORY_ENTRY_LENGTH * Long.BYTES;
   private static final int UNIT_TAG_SHIFT = Long.SIZE - Character.SIZE;
 
@@ -98,36 +98,33 @@ public final class SegmentPage {
     return (int) readEntry(blockIndex)[0];
   }
 
-  /**
-   * Returns the index of a series' block, or {@link SegmentTable#ABSENT}. Series are in the order
-   * of a hash, so the search interpolates, from the entry that was read last.
-   */
-  public int findBlock(int seriesIndex) {
-    // The fewer series a page lacks, the fewer blocks can be this one's.
-    int low = Math.max(0, seriesIndex - (seriesCount - blockCount));
-    int high = Math.min(blockCount - 1, seriesIndex);
-    for (int probeCount = 0; low <= high; probeCount++) {
-      long distance = seriesIndex - (entryIndex < 0 ? -1L : (int) directoryEntry[0]);
-      if (distance == 0) {
-        return entryIndex;
-      }
-      low = distance > 0 ? Math.max(low, entryIndex + 1) : low;
-      high = distance > 0 ? high : Math.min(high, entryIndex - 1);
-      if (low <= high) {
-        var _ =
-            readEntry(
-                probeCount < MAX_INTERPOLATION_COUNT
-                    ? Math.clamp(entryIndex + distance * blockCount / seriesCount, low, high)
-                    : (low + high) >>> 1);
-      }
-    }
-    return SegmentTable.ABSENT;
+  /** Adds a block's cells in {@code selectedSlots} to {@code target}. */
+  void addCells(int blockIndex, int selectedSlots, Block target) {
+    addCells(getSlotMask(blockIndex), getLocation(blockIndex), selectedSlots, target);
   }
 
-  /** Adds a block's cells in {@code selectedSlots} to {@code target}. */
-  public void addCells(int blockIndex, int selectedSlots, Block target) {
-    int slotMask = getSlotMask(blockIndex);
-    long location = getLocation(blockIndex);
+  /** Prefetches what {@link #addCells} or {@link #addTotals} reads of a block's rows. */
+  public void prefetchRows(
+      int slotMask,
+      long location,
+      int selectedSlots,
+      boolean readsCells,
+      LinePrefetcher prefetcher) {
+    int fromRow = countRowsBefore(slotMask, Integer.numberOfTrailingZeros(selectedSlots));
+    int toRow = countRowsBefore(slotMask, SLOT_COUNT - Integer.numberOfLeadingZeros(selectedSlots));
+    if (fromRow < toRow) {
+      long rowBytes = computeRowsBytes(location, 1);
+      long start = getOffset(location) + Math.max(0, fromRow - 1) * rowBytes;
+      long end = getOffset(location) + toRow * rowBytes;
+      if (!readsCells && fromRow > 0) {
+        prefetcher.addRange(file, start, start + rowBytes);
+      }
+      prefetcher.addRange(file, readsCells ? start : end - rowBytes, end);
+    }
+  }
+
+  /** Adds the cells in {@code selectedSlots} of a block that a {@link BlockSearch} has found. */
+  public void addCells(int slotMask, long location, int selectedSlots, Block target) {
     if ((slotMask & selectedSlots) != 0) {
       addRows(location, slotMask, slotMask & selectedSlots, target);
     }
@@ -137,9 +134,7 @@ public final class SegmentPage {
   }
 
   /** Adds a block's total over {@code selectedSlots} to {@code totals}. */
-  public void addTotals(int blockIndex, int selectedSlots, long[] totals) {
-    int slotMask = getSlotMask(blockIndex);
-    long location = getLocation(blockIndex);
+  public void addTotals(int slotMask, long location, int selectedSlots, long[] totals) {
     for (long slots = Integer.toUnsignedLong(selectedSlots); slots != 0; ) {
       int toSlot = Long.numberOfTrailingZeros(slots + Long.lowestOneBit(slots));
       int fromRow = countRowsBefore(slotMask, Long.numberOfTrailingZeros(slots));
@@ -221,6 +216,10 @@ public final class SegmentPage {
   long getSummaryOffset(int partition, int accumulatorIndex) {
     return getDirectoryOffset(blockCount)
         + ((long) partition * width + accumulatorIndex) * PageSummary.SIZE_BYTES;
+  }
+
+  int seriesCount() {
+    return seriesCount;
   }
 
   int width() {

@@ -2,7 +2,6 @@ package io.snaproll.rollup.segment;
 
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
-import java.util.function.ObjIntConsumer;
 
 /**
  * One table of a {@link Segment}. Its series are sorted by key, and a bucket for the leading bits
@@ -13,8 +12,6 @@ public final class SegmentTable {
   public static final int ABSENT = -1;
 
   private static final int MAX_CACHED_PAGE_COUNT = 64;
-  private static final int MAX_VISITED_KEY_COUNT = 32;
-  private static final int MAX_VISITED_KEY_BYTES = 64 * 1024;
 
   private final Segment segment;
   private final SegmentFile file;
@@ -119,35 +116,6 @@ public final class SegmentTable {
     return low;
   }
 
-  /**
-   * Passes each key that starts with {@code prefix}, and its series index, from one read of their
-   * hash bucket. Returns false instead if the bucket is large.
-   */
-  public boolean tryVisitKeys(byte[] prefix, ObjIntConsumer<byte[]> visitor) {
-    long offset = getBucketOffset(prefix);
-    int firstIndex = file.getInt(offset);
-    int keyCount = file.getInt(offset + Integer.BYTES) - firstIndex;
-    if (keyCount == 0 || keyCount > MAX_VISITED_KEY_COUNT) {
-      return keyCount == 0;
-    }
-    long[] entries = new long[keyCount + 1];
-    file.copyWords(keyOffsetsOffset + (long) firstIndex * Long.BYTES, entries, entries.length);
-    long start = entries[0] >>> 1;
-    long length = (entries[keyCount] >>> 1) - start;
-    if (length > MAX_VISITED_KEY_BYTES) {
-      return false;
-    }
-    byte[] keys = file.getBytes(start, (int) length);
-    for (int i = 0; i < keyCount; i++) {
-      int from = (int) ((entries[i] >>> 1) - start);
-      int to = (int) ((entries[i + 1] >>> 1) - start);
-      if (Arrays.equals(keys, from, Math.min(to, from + prefix.length), prefix, 0, prefix.length)) {
-        visitor.accept(Arrays.copyOfRange(keys, from, to), firstIndex + i);
-      }
-    }
-    return true;
-  }
-
   public long getStartTime(boolean excess, int pageIndex) {
     return getPageEntry(excess, pageIndex)[SegmentPage.START_TIME_FIELD];
   }
@@ -191,7 +159,15 @@ public final class SegmentTable {
     return 31 * segment.hashCode() + entry.tableId();
   }
 
-  private long getBucketOffset(byte[] prefix) {
+  SegmentFile file() {
+    return file;
+  }
+
+  long getKeyEntryOffset(int seriesIndex) {
+    return keyOffsetsOffset + (long) seriesIndex * Long.BYTES;
+  }
+
+  long getBucketOffset(byte[] prefix) {
     return bucketsOffset + (long) computeBucket(prefix, bucketCount) * Integer.BYTES;
   }
 
@@ -226,7 +202,7 @@ public final class SegmentTable {
   }
 
   private long getKeyEntry(int seriesIndex) {
-    return file.getLong(keyOffsetsOffset + (long) seriesIndex * Long.BYTES);
+    return file.getLong(getKeyEntryOffset(seriesIndex));
   }
 
   private long getPageEntryOffset(boolean excess, int pageIndex) {
