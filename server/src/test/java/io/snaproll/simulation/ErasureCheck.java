@@ -54,9 +54,9 @@ final class ErasureCheck {
   }
 
   /** Records the entry {@code snapshotId}, given its events and the state after it. */
-  void recordEntry(long snapshotId, List<RowBatch> batches, Erasures erasures) {
+  void recordEntry(long snapshotId, List<RowBatch> batches, Erasures erasures, boolean hasRequest) {
     batches.forEach(this::recordEmails);
-    if (erasures.startSnapshotId() == snapshotId && erasures.rewriteSnapshotId() != snapshotId) {
+    if (hasRequest && erasures.startSnapshotId() == snapshotId) {
       requestSnapshotId = snapshotId;
       erasableEmails = ArrayListMultimap.create(retainedEmails);
     }
@@ -64,7 +64,7 @@ final class ErasureCheck {
       recordCutoff(erasures.last());
     } else if (erasures.rewriteSnapshotId() == snapshotId) {
       lastRewriteMicros = scheduler.getNowMicros();
-      if (erasures.startSnapshotId() == snapshotId) {
+      if (!hasRequest && erasures.startSnapshotId() == snapshotId) {
         scheduler.count(Coverage.ERASURE_OF_QUEUED_PART);
       }
     } else if (erasures.updateSnapshotId() == snapshotId

@@ -191,7 +191,13 @@ final class History implements Storage.Listener {
     List<Event> added = EventModel.toEvents(batches);
     events.addAll(added);
     Erasures erasures = state.getErasures();
-    erasedValues.recordEntry(entry.snapshotId(), batches, erasures);
+    boolean hasErasureRequest =
+        entry.proposals().stream()
+            .anyMatch(
+                proposal ->
+                    proposal.command() instanceof Command.StartErasure
+                        && outcomes.get(proposal.id()) instanceof Outcome.Applied);
+    erasedValues.recordEntry(entry.snapshotId(), batches, erasures, hasErasureRequest);
     if (erasures.cutoffSnapshotId() == entry.snapshotId()) {
       events
           .subList(0, commits.get((int) erasedValues.getRequestSnapshotId()).totalEventCount())
