@@ -15,7 +15,7 @@ unless it started during the outage. Silence cannot prove that nobody commits.
 A tag gets no lease, because a wrong snapshot is a wrong answer, and the snapshot's id is a substitute that needs no confirmation.
 
 **Argument.** A confirmation says that at monotonic time t, taken before the store was asked, the log had no entry that this node lacks. So a `REVOKE` that the node lacks was committed after t, and the node refuses from t plus the lease.
-It checks the lease before it reads the grants; in the other order, a renewal between the two would validate older grants. A pause counts, because the monotonic clock continues; a suspended machine's does not, which the deployment guide states.
+It checks the lease before it reads the grants; in the other order, a renewal between the two would validate older grants. A pause counts, because the monotonic clock continues, and so does a [suspension](suspended-machine.md).
 A restarted process has no confirmation, and cannot open the lake during an outage, so a restart extends nothing. Confirmations that peers relay count too, so a node that has lost only the store keeps its lease.
 
 **Cost.** A node that is cut off from its peers and the lake answers under a revoked grant for up to 16 minutes, where release 3 usually stopped after 10 s; `--grant-lease` moves that trade-off.

@@ -19,3 +19,11 @@ Transaction markers and aborted records between the record and the cursor are fe
 **Cost.** A compacted topic needs a skip if a node is down for long enough that its last record is replaced and cleaned; `min.compaction.lag.ms` prevents that. The skip continues at the oldest record, because the point of divergence is unknown.
 Cursors of releases 1 and 2 have no hash. They continue as their release did, since stopping would ask every operator a question that none can answer.
 Their first fetch takes the hash of the record before the cursor, so an idle partition notices each later restore (`PartitionReaderTest.cursorWithoutAHashTakesThatOfTheRecordBeforeIt`). A restore before that fetch leaves no evidence.
+
+**That case is open.** These options were judged by reading. `PartitionReaderTest.cursorWithoutAHashNoticesARestoreBeforeItsFirstFetch` is expected to fail.
+
+| option | why not |
+| --- | --- |
+| Look up the record before the cursor in the table | A missing row may be a dead letter or a skip, and a present one may come from a producer that sent it again after the restore |
+| Compare its timestamp with the upgrade's time | Producers set timestamps, and a restore usually precedes the upgrade |
+| Read the partition again from its oldest record | Every upgrade would repeat the topic's events, and an equal version would undo another writer's correction |

@@ -12,3 +12,5 @@ Suspected in a model's review of another check, and shown on real programs. A pa
 A raised setting counts once the end is reached again. An earlier release ignores the field. The test is `gapStopsIfRetentionWasRaisedOrCompactionEndedWhileItWasUnread`.
 
 **What remains.** Kafka keeps no history of a topic's settings, so one that is lowered and raised again while no node reads the topic hides the loss.
+The reader then has the same records, gaps and settings as after a harmless compaction. The only safe rule is to stop at every gap after any downtime, which would stop each compacted topic at each restart.
+`DebeziumVersionsTest.gapStopsIfRetentionWasLoweredAndRaisedWhileItWasUnread` is expected to fail.

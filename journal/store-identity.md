@@ -115,5 +115,5 @@ In all of them the leadership moved about 20 times in 100 s, because each leader
 - On S3 the writes in flight at the switch reach the copy. They are not acknowledged.
 - An endpoint that sends concurrent requests to different stores can pass a check on one and write to the other. No S3 request
   is conditional on another object.
-- A clone that keeps the fingerprint is not recognized if it is under 4 s old (on a slow store, up to 20 s), or if it was taken during a gap and no peer answers.
+- A clone that keeps the fingerprint is not recognized if it is under 4 s old (on a slow store, up to 20 s) and [has the node's last append](clone-lacks-last-append.md), or if it was taken during a gap and no peer answers.
 - The replica label was tested by adding the header at a proxy, not with real bucket replication.

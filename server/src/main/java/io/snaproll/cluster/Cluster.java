@@ -74,7 +74,7 @@ public final class Cluster {
             relayLinks,
             delays,
             logExecutor);
-    grantLease = new GrantLease(follower, grantLeaseDuration);
+    grantLease = new GrantLease(environment, follower, grantLeaseDuration);
     lake.catalog().startEagerCompilation();
     peers = new Peers(environment, transport, follower, relayLinks, writeMonitor, delays, self);
     stableSnapshots =

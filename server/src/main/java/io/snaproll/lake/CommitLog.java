@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.common.StoredFormat;
 import io.snaproll.store.ObjectStore;
+import io.snaproll.store.StoreKeys;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * afterwards. Stateless and thread-safe; every method blocks on the store.
  */
 public final class CommitLog {
-  static final String ENTRY_PREFIX = "log/";
+  static final String ENTRY_PREFIX = StoreKeys.ENTRY_PREFIX;
   private static final String MANIFEST_PREFIX = "manifests/";
-  private static final String BOUNDARY_PREFIX = "boundary/";
+  private static final String BOUNDARY_PREFIX = StoreKeys.BOUNDARY_PREFIX;
   private static final String ENTRY_FORMAT = "log-entry";
   private static final String MANIFEST_FORMAT = "manifest";
   private static final int READ_BATCH_SIZE = 256;

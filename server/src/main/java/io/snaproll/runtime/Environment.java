@@ -14,7 +14,7 @@ public interface Environment {
   /** Returns wall-clock time, which may jump in either direction. */
   long currentTimeMillis();
 
-  /** Returns a monotonic time, comparable only within this process. */
+  /** Returns a monotonic time that counts suspensions, comparable only within this process. */
   long monotonicMillis();
 
   /** Returns the processor time that the calling thread has used. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The real clocks and daemon threads of a process. */
 public final class SystemEnvironment implements Environment, AutoCloseable {
-  private final long startNanos = System.nanoTime();
+  private final MonotonicClock clock = new MonotonicClock();
   private final SecureRandom random = new SecureRandom();
   private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
   private final Consumer<Throwable> failureHandler;
@@ -68,7 +68,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   @Override
   public long monotonicMillis() {
-    return (System.nanoTime() - startNanos) / 1_000_000;
+    return clock.getMillis();
   }
 
   @Override

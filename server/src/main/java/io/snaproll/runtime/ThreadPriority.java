@@ -15,7 +15,7 @@ import java.util.Map;
  * Threads that it starts afterwards inherit them. Elsewhere the methods do nothing.
  */
 public final class ThreadPriority {
-  private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
+  static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
 
   /** Such a thread gets a tenth of a normal thread's share of a busy processor. */
   private static final int BACKGROUND_NICE_INCREMENT = 10;

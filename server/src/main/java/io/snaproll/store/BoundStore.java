@@ -75,6 +75,11 @@ public final class BoundStore implements ObjectStore {
   private final Sentinels sentinels;
   private final RenewalGaps gaps;
   private volatile Consumer<String> sentinelListener = _ -> {};
+
+  /** A log entry that this process has written, and that no check has followed yet. */
+  private final AtomicReference<Sentinels.@Nullable Append> uncheckedAppend =
+      new AtomicReference<>();
+
   private volatile boolean lastCheckFoundCopy;
   private volatile boolean conditionalWritesInDoubt;
 
@@ -184,8 +189,12 @@ public final class BoundStore implements ObjectStore {
   public boolean putIfAbsent(String key, byte[] content) throws IOException {
     checkBeforeConditionalWrite();
     long gapCount = sentinels.getGapCount();
+    Sentinels.Append append = sentinels.beginAppend(key);
     boolean created = store.putIfAbsent(key, content);
     checkContinuity(gapCount);
+    if (created && key.startsWith(StoreKeys.ENTRY_PREFIX)) {
+      uncheckedAppend.set(append);
+    }
     return created;
   }
 
@@ -264,9 +273,13 @@ public final class BoundStore implements ObjectStore {
 
   @Override
   public String findLastMarker(String prefix) throws IOException {
+    Sentinels.Append append = uncheckedAppend.getAndSet(null);
     CompletableFuture<Boolean> check = startCheck(0);
     String key = store.findLastMarker(prefix);
     awaitCheck(check);
+    if (append != null) {
+      sentinels.confirmAppend(append);
+    }
     return key;
   }
 

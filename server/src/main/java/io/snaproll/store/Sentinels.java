@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * age. A gap therefore ends only with a <i>challenge</i>: a sentinel whose random name no clone can
  * have, and that the peers have looked for. The daily cleanup deletes it.
  *
+ * <p>A log entry that the process has appended after its own sentinel is read instead of it. A
+ * clone that has the entry has the sentinel too, and one that lacks it has lost a commit.
+ *
  * <p>A writer numbers its other sentinels, and deletes one only after {@link #RETAINED_COUNT} later
  * ones. So that many later ones count in place of an announced one. A clone cannot collect them,
  * because a writer repeats a number until it has confirmed it in the original. Thread-safe, except
@@ -65,6 +68,9 @@ final class Sentinels {
     }
   }
 
+  /** A log entry whose write began after that of {@code sentinelKey} was confirmed. */
+  record Append(String key, @Nullable String sentinelKey) {}
+
   private final ObjectStore store;
   private final LongSupplier clockMillis;
   private final AtomicReference<Own> own;
@@ -73,6 +79,7 @@ final class Sentinels {
   private final AtomicReference<@Nullable String> announcedKey = new AtomicReference<>();
   private final Deque<String> ownKeys = new ArrayDeque<>();
   private volatile @Nullable String foundAnnouncedKey;
+  private volatile @Nullable Append confirmedAppend;
   private Set<String> keysAtLastCleanup = Set.of();
   private long renewalCount;
 
@@ -125,9 +132,35 @@ final class Sentinels {
             challenge.gapCount()));
   }
 
-  /** Returns false if the store is a clone that is older than this process's newest sentinel. */
+  /** Call it before the write of the log entry {@code key}. */
+  Append beginAppend(String key) {
+    return new Append(key, Objects.requireNonNull(own.get()).key());
+  }
+
+  /** Call it once a check has followed the successful write. */
+  synchronized void confirmAppend(Append append) {
+    Append previous = confirmedAppend;
+    if (previous == null || previous.key().compareTo(append.key()) < 0) {
+      confirmedAppend = append;
+    }
+  }
+
+  /**
+   * Returns false if the store is a clone that is older than this process's newest sentinel, or
+   * than its last append after that.
+   */
   boolean findOwnKey() throws IOException {
     String key = Objects.requireNonNull(own.get()).key();
+    Append append = confirmedAppend;
+    if (key != null && append != null && key.equals(append.sentinelKey())) {
+      if (store.getRange(append.key(), 0, 1) != null) {
+        return true;
+      }
+      if (!StoreKeys.isExpiredEntry(
+          append.key(), store.findLastMarker(StoreKeys.BOUNDARY_PREFIX))) {
+        return false;
+      }
+    }
     return key == null || store.get(key) != null;
   }
 

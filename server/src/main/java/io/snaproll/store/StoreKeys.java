@@ -55,7 +55,17 @@ public final class StoreKeys {
   private static final List<String> DERIVED_PREFIXES =
       List.of("changelog/", "index/", "checkpoints/", "rollups/");
 
+  public static final String ENTRY_PREFIX = "log/";
+  public static final String BOUNDARY_PREFIX = "boundary/";
+
   private StoreKeys() {}
+
+  /**
+   * Returns whether cleanup may have deleted a log entry, given the last marker of the boundary.
+   */
+  static boolean isExpiredEntry(String entryKey, String markerKey) {
+    return markerKey.compareTo(BOUNDARY_PREFIX + entryKey.substring(ENTRY_PREFIX.length())) >= 0;
+  }
 
   /** Returns whether the object is regenerated from the events if it is lost. */
   static boolean isDerived(String key) {

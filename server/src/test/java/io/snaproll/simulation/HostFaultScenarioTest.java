@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 class HostFaultScenarioTest {
   /** After a suspension, the wall clock has advanced and the monotonic clock has not. */
   @Test
-  @ExpectedFailure("the lease has expired after the suspension")
   void suspensionCountsAgainstTheGrantLease() {
     try (ScriptedCluster cluster = new ScriptedCluster(1, 3, ALL_REPLICAS, 60_000)) {
       Machine machine = cluster.getNode(2);
@@ -28,6 +27,8 @@ class HostFaultScenarioTest {
       cluster.scheduler.runFor(SECOND);
 
       assertThat(lease.isExpired()).as("the lease has expired after the suspension").isTrue();
+      cluster.scheduler.runFor(60 * SECOND);
+      cluster.waitUntil("the lease is renewed", () -> !lease.isExpired());
     }
   }
 

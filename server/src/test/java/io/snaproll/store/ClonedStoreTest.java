@@ -1,6 +1,7 @@
 package io.snaproll.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.reflect.Reflection;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,6 +21,7 @@ class ClonedStoreTest {
   private static final byte[] CONTENT = {1};
 
   private final AtomicLong clockMillis = new AtomicLong();
+  private final AtomicInteger requestCount = new AtomicInteger();
   @TempDir private Path directory;
   private volatile ObjectStore target;
   private BoundStore store;
@@ -44,13 +47,38 @@ class ClonedStoreTest {
   }
 
   @Test
-  @ExpectedFailure("the refusal of the append to the clone")
   void nodeRefusesARecentCloneThatLacksItsAppend() throws IOException {
+    ObjectStore original = target;
     ObjectStore clone = cloneStore();
-    assertThat(store.putIfAbsent("log/1", CONTENT)).isTrue();
+    appendEntry(1);
     clockMillis.addAndGet(1_000);
 
     assertAppendIsRefused(clone);
+    assertThatIOException().isThrownBy(store::renewSentinel);
+
+    target = original;
+    store.renewSentinel();
+    appendEntry(2);
+  }
+
+  @Test
+  void checkReadsTheLastAppendInsteadOfTheSentinel() throws IOException {
+    requestCount.set(0);
+    appendEntry(1);
+    int firstCount = requestCount.getAndSet(0);
+
+    appendEntry(2);
+
+    assertThat(requestCount).hasValue(firstCount);
+  }
+
+  @Test
+  void appendThatCleanupHasDeletedRevealsNoClone() throws IOException {
+    appendEntry(1);
+    target.putMarker("boundary/%016d".formatted(1));
+    target.delete(formatEntryKey(1));
+
+    appendEntry(2);
   }
 
   @Test
@@ -58,23 +86,27 @@ class ClonedStoreTest {
   void nodeWithSilentPeersRefusesACloneThatWasTakenDuringItsPause() throws IOException {
     clockMillis.addAndGet(60_000);
     ObjectStore clone = cloneStore();
-    target.putIfAbsent("log/1", CONTENT);
+    target.putIfAbsent(formatEntryKey(1), CONTENT);
 
     assertAppendIsRefused(clone);
   }
 
   private void assertAppendIsRefused(ObjectStore clone) {
     target = clone;
-    // These are the requests of CommitLog.tryAppend.
-    Throwable refusal =
-        catchThrowable(
-            () -> {
-              store.putIfAbsent("log/2", CONTENT);
-              store.findLastMarker("boundary/");
-            });
+    Throwable refusal = catchThrowable(() -> appendEntry(2));
     assertThat(refusal)
         .as("the refusal of the append to the clone")
         .isInstanceOf(IOException.class);
+  }
+
+  /** These are the requests of CommitLog.tryAppend. */
+  private void appendEntry(long snapshotId) throws IOException {
+    assertThat(store.putIfAbsent(formatEntryKey(snapshotId), CONTENT)).isTrue();
+    store.findLastMarker("boundary/");
+  }
+
+  private static String formatEntryKey(long snapshotId) {
+    return "log/%016d".formatted(snapshotId);
   }
 
   private ObjectStore cloneStore() throws IOException {
@@ -90,6 +122,7 @@ class ClonedStoreTest {
     return Reflection.newProxy(
         ObjectStore.class,
         (_, method, arguments) -> {
+          requestCount.incrementAndGet();
           try {
             return method.getName().equals("readFingerprint")
                 ? ""

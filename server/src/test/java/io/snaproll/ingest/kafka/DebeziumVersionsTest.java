@@ -9,6 +9,7 @@ import io.snaproll.ingest.kafka.Topics.DeleteRetention;
 import io.snaproll.ingest.kafka.Topics.Topic;
 import io.snaproll.lake.Erasure;
 import io.snaproll.schema.Table;
+import io.snaproll.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -242,6 +243,21 @@ final class DebeziumVersionsTest extends DebeziumFixture {
     gapOffsetCount = 1;
 
     assertStopAndSkip("delete.retention.ms", () -> readChange("c", 2, 20));
+  }
+
+  @Test
+  @ExpectedFailure("the stop at the gap")
+  void gapStopsIfRetentionWasLoweredAndRaisedWhileItWasUnread() {
+    deleteRetention = new DeleteRetention(60_000, false);
+    readChange("c", 1, 10);
+    deleteRetention = new DeleteRetention(1_000, false);
+    nowMillis += 5_000;
+    deleteRetention = new DeleteRetention(60_000, false);
+    gapOffsetCount = 1;
+
+    assertThat(catchThrowable(() -> readChange("c", 2, 20)))
+        .as("the stop at the gap")
+        .isInstanceOf(PartitionStoppedException.class);
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.schema.ValueText;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,6 +107,20 @@ final class PartitionReaderTest {
       assertThat(reader.verifyFetch(List.of(record), 5, () -> 0))
           .isEqualTo(value.equals("original"));
     }
+  }
+
+  /** The first fetch above is the same input, from a broker that was not restored. */
+  @Test
+  @ExpectedFailure("the first fetch from a restored broker")
+  void cursorWithoutAHashNoticesARestoreBeforeItsFirstFetch() {
+    PartitionReader reader = createReader(false);
+    reader.getPosition().offset = 5;
+    reader.getPosition().startOffset = null;
+    var record = new ConsumerRecord<byte[], byte[]>("topic", 0, 4, null, encode("restored"));
+
+    assertThat(reader.verifyFetch(List.of(record), 5, () -> 0))
+        .as("the first fetch from a restored broker")
+        .isFalse();
   }
 
   @Test
