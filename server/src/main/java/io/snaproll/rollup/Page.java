@@ -41,6 +41,7 @@ final class Page {
   private final long[] directory;
   private final int entryCapacity;
   private final int[] slab;
+  private final long fixedBytes;
   private final SeriesBounds bounds;
   private final ShardValueIndex valueIndex;
   private volatile CoarseColumns[] columns = NO_COLUMNS;
@@ -74,6 +75,10 @@ final class Page {
     entryCapacity = blockCount + blockCount / 2 + 1;
     directory = new long[Math.multiplyExact(entryCapacity, ENTRY_LENGTH)];
     slab = new int[slabLength];
+    fixedBytes =
+        OBJECT_BYTES
+            + ArrayFootprint.estimateBytes(directory.length, Long.BYTES)
+            + ArrayFootprint.estimateBytes(slabLength, Integer.BYTES);
   }
 
   long startTime() {
@@ -281,12 +286,11 @@ final class Page {
   }
 
   long estimateSizeBytes() {
-    return OBJECT_BYTES
-        + ArrayFootprint.estimateBytes(directory.length, Long.BYTES)
-        + ArrayFootprint.estimateBytes(slab.length, Integer.BYTES)
-        + bounds.estimateSizeBytes()
-        + valueIndex.estimateSizeBytes()
-        + Arrays.stream(columns).mapToLong(CoarseColumns::estimateSizeBytes).sum();
+    long sizeBytes = fixedBytes + bounds.estimateSizeBytes() + valueIndex.estimateSizeBytes();
+    for (CoarseColumns accumulatorColumns : columns) {
+      sizeBytes += accumulatorColumns.estimateSizeBytes();
+    }
+    return sizeBytes;
   }
 
   private Page ensureRoom(int seriesIndex, int sizeClass) {

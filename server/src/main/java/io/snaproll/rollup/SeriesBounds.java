@@ -38,6 +38,7 @@ final class SeriesBounds {
 
   private final int width;
   private volatile long[][] partitions = NO_PARTITIONS;
+  private volatile long sizeBytes;
 
   /**
    * Until a cell is negative, a block's last row is the sum of its positive cells. Only {@link
@@ -124,15 +125,21 @@ final class SeriesBounds {
     }
     SeriesBounds result = new SeriesBounds(width);
     result.hasNegativeCell = hasNegativeCell;
-    result.partitions = copies;
+    result.setPartitions(copies);
     return result;
   }
 
   long estimateSizeBytes() {
-    return Arrays.stream(partitions)
-        .mapToLong(
-            array -> ARRAY_OVERHEAD_BYTES + ArrayFootprint.estimateBytes(array.length, Long.BYTES))
-        .sum();
+    return sizeBytes;
+  }
+
+  private void setPartitions(long[][] newPartitions) {
+    sizeBytes =
+        Arrays.stream(newPartitions)
+            .mapToLong(
+                array -> ARRAY_OVERHEAD_BYTES + ArrayFootprint.estimateBytes(array.length, Long.BYTES))
+            .sum();
+    partitions = newPartitions;
   }
 
   private long[] getPartition(int partition) {
@@ -212,7 +219,7 @@ final class SeriesBounds {
     long[][] grown = Arrays.copyOf(partitions, Math.max(partitions.length, partition + 1));
     Arrays.fill(grown, partitions.length, grown.length, LongArrays.EMPTY_ARRAY);
     grown[partition] = array;
-    partitions = grown;
+    setPartitions(grown);
     return array;
   }
 }

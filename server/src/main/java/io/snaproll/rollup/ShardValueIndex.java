@@ -25,6 +25,7 @@ final class ShardValueIndex {
   static final class ValueSeries {
     private volatile int[] series = IntArrays.EMPTY_ARRAY;
     private volatile int count;
+    private long countedBytes;
 
     /** Null until there are more than {@code MAX_UNINDEXED_COUNT} series. */
     private volatile @Nullable SeriesBounds bounds;
@@ -56,6 +57,8 @@ final class ShardValueIndex {
 
   /** Null while it would be empty. */
   private volatile @Nullable Map<DimensionValue, ValueSeries> seriesByValue;
+
+  private volatile long sizeBytes = OBJECT_BYTES;
 
   /** Returns null if the page has at most the series of {@link #listUnindexedSeries}. */
   @Nullable ValueSeries findSeries(DimensionValue shardValue) {
@@ -101,6 +104,7 @@ final class ShardValueIndex {
       value.bounds = bounds;
       value.boundedSnapshotId = snapshotId;
     }
+    updateSize(value);
   }
 
   /** Must be called when {@link SeriesBounds#recordChange} returns true. Writer only. */
@@ -108,8 +112,9 @@ final class ShardValueIndex {
     ValueSeries value =
         seriesByValue == null ? null : findSeries(getShardValue(table, seriesIndex));
     SeriesBounds bounds = value == null ? null : value.bounds;
-    if (bounds != null) {
+    if (value != null && bounds != null) {
       bounds.raiseBounds(table.dictionary().getPartition(seriesIndex), seriesIndex, page);
+      updateSize(value);
     }
   }
 
@@ -132,19 +137,28 @@ final class ShardValueIndex {
               copy.boundedSnapshotId = value.boundedSnapshotId;
               if (copy.count > 0) {
                 result.putSeries(shardValue, copy);
+result.updateSize(copy);
               }
             });
     return result;
   }
 
   long estimateSizeBytes() {
-    long sizeBytes = OBJECT_BYTES;
-    for (ValueSeries value : getSeriesByValue().values()) {
-      SeriesBounds bounds = value.bounds;
-      sizeBytes += VALUE_BYTES + (long) value.series.length * Integer.BYTES;
-      sizeBytes += bounds == null ? 0 : bounds.estimateSizeBytes();
-    }
     return sizeBytes;
+  }
+
+  /** Must be called after each change of {@code value}. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
+  private void updateSize(ValueSeries value) {
+    SeriesBounds bounds = value.bounds;
+    long valueBytes =
+        VALUE_BYTES
+            + (long) value.series.length * Integer.BYTES
+            + (bounds == null ? 0 : bounds.estimateSizeBytes());
+    if (valueBytes != value.countedBytes) {
+      sizeBytes += valueBytes - value.countedBytes;
+      value.countedBytes = valueBytes;
+    }
   }
 
   private Map<DimensionValue, ValueSeries> getSeriesByValue() {
