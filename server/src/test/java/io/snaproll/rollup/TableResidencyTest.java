@@ -87,6 +87,29 @@ class TableResidencyTest {
     assertThat(listResidentViews()).containsExactly("counts");
   }
 
+  @Test
+  void writerCopiesOnlyTheChangesAfterThePreparation() throws IOException {
+    checkpoints.evictShards(1, 0);
+    rollups.addRow(7, 3, "EUR", 5);
+    long checkpointId = rollups.commitSnapshot();
+    checkpoints.writeCheckpoints(checkpointId, 1);
+    for (int seller = 0; seller < 300; seller++) {
+      rollups.addRow(seller, 4, "EUR", 20);
+    }
+    rollups.commitSnapshot();
+    PreparedTables prepared = checkpoints.prepareEviction(shard, checkpointId, 0, Long.MAX_VALUE);
+    rollups.addRow(7, 5, "EUR", 300);
+    long lastId = rollups.commitSnapshot();
+
+    long oneChangeBytes = 100;
+    ShardEviction.evictCells(shard, rollups.schema, prepared, new long[0], 0, oneChangeBytes);
+
+    assertThat(shard.listTables())
+        .allSatisfy(table -> assertThat(table.base().lastSnapshotId()).isEqualTo(checkpointId));
+    assertThat(rollups.readRows("daily?seller_id=7&group_by=currency", lastId))
+        .contains("99,9925]");
+  }
+
   private void readView(String viewName, int readCount) {
     for (int i = 0; i < readCount; i++) {
       rollups.runQuery(viewName + "?seller_id=" + i % 300, shard.snapshotId());

@@ -4,7 +4,7 @@ import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.Retention;
 import io.snaproll.rollup.CombinedTotals;
-import io.snaproll.rollup.LoadedTables;
+import io.snaproll.rollup.PreparedTables;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.ShardEviction;
 import io.snaproll.rollup.SnapshotUnavailableException;
@@ -44,13 +44,8 @@ final class ShardEvictor {
   /** Bounds the work for a table that does not stay. A restore's own copy gets this time too. */
   private static final long MIN_LOAD_INTERVAL_MILLIS = 30_000;
 
-  /** A complete local copy of a checkpoint, or a failure if {@code snapshotId} is negative. */
-  private record Prepared(
-      int shardIndex,
-      long snapshotId,
-      List<Segment> segments,
-      boolean isLoad,
-      LoadedTables loadedTables) {}
+  /** {@code tables} is null after a failure. */
+  private record Prepared(int shardIndex, boolean isLoad, @Nullable PreparedTables tables) {}
 
   private final Environment environment;
   private final Supplier<Retention> retentions;
@@ -239,7 +234,7 @@ final class ShardEvictor {
           preparing.get(index) || nowMillis < nextLoadMillis[index]
               ? List.of()
               : TableResidency.selectLoads(shards.get(index), memory.computeShardShareBytes(0));
-      long sizeBytes = LoadedTables.computeMaxBytes(loads);
+      long sizeBytes = PreparedTables.computeMaxBytes(loads);
       if (!loads.isEmpty() && sizeBytes <= memory.computeFreeBytes()) {
         loadingIndex = index;
         loadingBytes = sizeBytes;
@@ -283,14 +278,13 @@ final class ShardEvictor {
       preparing.clear(prepared.shardIndex);
     }
     Shard shard = shards.get(prepared.shardIndex);
-    if (prepared.snapshotId >= shard.oldestSnapshotId()) {
-      evictedIds[prepared.shardIndex] = prepared.snapshotId;
+    PreparedTables tables = prepared.tables;
+    if (tables != null && tables.getSnapshotId() >= shard.oldestSnapshotId()) {
+      evictedIds[prepared.shardIndex] = tables.getSnapshotId();
       ShardEviction.evictCells(
           shard,
           schemas.get(),
-          prepared.snapshotId,
-          prepared.segments,
-          prepared.loadedTables,
+          tables,
           listKeptIds(shard, retentions.get()),
           memory.computeShardShareBytes(0),
           memory.getCopiedBytes());
@@ -310,10 +304,13 @@ final class ShardEvictor {
       for (Segment segment : segments) {
         segment.loadAll();
       }
-      LoadedTables loadedTables =
-          LoadedTables.copyTables(schemas.get(), checkpoint.snapshotId(), segments, loads);
-      finishPreparation(
-          new Prepared(index, checkpoint.snapshotId(), segments, !loads.isEmpty(), loadedTables));
+      PreparedTables tables = new PreparedTables(checkpoint.snapshotId(), segments);
+      tables.loadTables(schemas.get(), loads);
+      tables.copyChanges(
+          shard,
+          memory.computeShardShareBytes(0),
+          memory.getCopiedBytes() / RollupMemory.EVICTION_THREAD_COUNT);
+      finishPreparation(new Prepared(index, !loads.isEmpty(), tables));
     } catch (WriteCancelledException e) {
       LOG.atDebug()
           .addKeyValue("shard_id", shard.shardId())
@@ -332,7 +329,7 @@ final class ShardEvictor {
           memory.getEvictionExecutor(),
           () ->
               finishPreparation(
-                  new Prepared(index, -1, List.of(), !loads.isEmpty(), LoadedTables.NONE)));
+                  new Prepared(index, !loads.isEmpty(), null)));
     }
   }
 

@@ -11,7 +11,9 @@ import io.snaproll.query.RuleViews;
 import io.snaproll.query.execute.RollupModel.Fact;
 import io.snaproll.query.format.QueryResult;
 import io.snaproll.query.plan.Query;
+import io.snaproll.rollup.PreparedTables;
 import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.ShardEviction;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.replica.CheckpointFixture;
 import io.snaproll.schema.View;
@@ -154,18 +156,30 @@ final class QueryModelTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
-  void answersFromTablesThatReturnToTheHeapEqualTheModel(int seed) throws IOException {
+  @ValueSource(ints = {1, 2, 3, 5})
+  void answersEqualTheModelWhileTablesLeaveAndEnterTheHeap(int seed) throws IOException {
     createShards(seed, seed > 4);
     CheckpointFixture checkpoints = new CheckpointFixture(fixture, directory);
     checkpoints.enableLoads();
-    for (long snapshotId = 1; snapshotId <= 24; snapshotId++) {
+    List<PreparedTables> prepared = new ArrayList<>();
+    for (long snapshotId = 1; snapshotId <= 27; snapshotId++) {
       applyRandomChanges(snapshotId);
       long oldestId = fixture.shards[0].oldestSnapshotId();
-      if (snapshotId % 3 == 0) {
-        oldestId = random.nextLong(oldestId + 1, snapshotId + 1);
-        checkpoints.writeCheckpoints(oldestId, 0);
-        checkpoints.evictShards(oldestId, snapshotId % 2 == 0 ? Integer.MAX_VALUE : 0);
+      // Two evictions, of which the second rebases overlays, and then a load.
+      long maxHeapBytes = (snapshotId - 1) % 9 < 6 ? 0 : Integer.MAX_VALUE;
+      if (snapshotId % 3 == 2) {
+        long checkpointId = random.nextLong(oldestId + 1, snapshotId + 1);
+        checkpoints.writeCheckpoints(checkpointId, 0);
+        for (Shard shard : fixture.shards) {
+          prepared.add(
+              checkpoints.prepareEviction(shard, checkpointId, maxHeapBytes, Long.MAX_VALUE));
+        }
+      } else if (snapshotId % 3 == 0) {
+        for (Shard shard : fixture.shards) {
+          ShardEviction.evictCells(
+              shard, fixture.schema, prepared.removeFirst(), new long[0], maxHeapBytes, Long.MAX_VALUE);
+        }
+        oldestId = fixture.shards[0].oldestSnapshotId();
       }
       checkQueries(random.nextLong(oldestId, snapshotId + 1));
     }

@@ -11,7 +11,7 @@ import io.snaproll.lake.Retention;
 import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.query.RollupFixture;
 import io.snaproll.query.plan.Query;
-import io.snaproll.rollup.LoadedTables;
+import io.snaproll.rollup.PreparedTables;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.ShardEncoder;
 import io.snaproll.rollup.ShardEviction;
@@ -156,19 +156,21 @@ public final class CheckpointFixture {
   void evictShards(long checkpointId, long maxHeapBytes, long[] heldIds, long maxCopiedBytes)
       throws IOException {
     for (Shard shard : rollups.shards) {
-      List<Segment> chain = openChain(shard.shardId(), checkpointId);
-      List<TableResidency.Load> loads =
-          loadsTables ? TableResidency.selectLoads(shard, maxHeapBytes) : List.of();
+      PreparedTables tables = prepareEviction(shard, checkpointId, maxHeapBytes, maxCopiedBytes);
       ShardEviction.evictCells(
-          shard,
-          rollups.schema,
-          checkpointId,
-          chain,
-          LoadedTables.copyTables(rollups.schema, checkpointId, chain, loads),
-          heldIds,
-          maxHeapBytes,
-          maxCopiedBytes);
+          shard, rollups.schema, tables, heldIds, maxHeapBytes, maxCopiedBytes);
     }
+  }
+
+  /** Does what precedes an eviction on another thread. */
+  public PreparedTables prepareEviction(
+      Shard shard, long checkpointId, long maxHeapBytes, long maxCopiedBytes) throws IOException {
+    PreparedTables tables =
+        new PreparedTables(checkpointId, openChain(shard.shardId(), checkpointId));
+    tables.loadTables(
+        rollups.schema, loadsTables ? TableResidency.selectLoads(shard, maxHeapBytes) : List.of());
+    tables.copyChanges(shard, maxHeapBytes, maxCopiedBytes / RollupMemory.EVICTION_THREAD_COUNT);
+    return tables;
   }
 
   /** Makes evictions also copy much-read tables back to the heap. */

@@ -17,7 +17,7 @@ import io.snaproll.lake.Restoration;
 import io.snaproll.lake.Retention;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.query.RollupFixture;
-import io.snaproll.rollup.LoadedTables;
+import io.snaproll.rollup.PreparedTables;
 import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.ShardEviction;
@@ -733,9 +733,7 @@ class ShardCheckpointsTest {
     ShardEviction.evictCells(
         rollups.shards[0],
         changed,
-        snapshotId,
-        List.of(),
-        LoadedTables.NONE,
+        new PreparedTables(snapshotId, List.of()),
         new long[0],
         0,
         Long.MAX_VALUE);
