@@ -59,7 +59,8 @@ public final class PreparedTables {
   public void copyChanges(Shard shard, long maxHeapBytes, long maxCopiedBytes) {
     long sizeBytes = shard.estimateSizeBytes();
     for (Table table : shard.listTables()) {
-      sizeBytes -= table.countUndoBytes(shard.oldestSnapshotId()) - table.countUndoBytes(snapshotId);
+      sizeBytes -=
+          table.countUndoBytes(shard.oldestSnapshotId()) - table.countUndoBytes(snapshotId);
     }
     long remainingBytes = maxCopiedBytes;
     for (Table table : shard.listTables()) {
@@ -71,16 +72,15 @@ public final class PreparedTables {
         continue;
       }
       remainingBytes -= undoBytes + Table.OBJECT_BYTES;
-      TableReplacement replacement =
-          loaded != null ? loaded : takeOverlay(table.layout());
+      TableReplacement replacement = loaded != null ? loaded : takeOverlay(table.layout());
       try {
         replacement.copyChanges(shard);
       } catch (SnapshotUnavailableException e) {
         return; // The view was dropped, or another eviction has passed this one.
       }
       if (loaded == null) {
- overlays.put(table.layout().tableId(), replacement);
-}
+        overlays.put(table.layout().tableId(), replacement);
+      }
     }
   }
 

@@ -137,7 +137,8 @@ final class SeriesBounds {
     sizeBytes =
         Arrays.stream(newPartitions)
             .mapToLong(
-                array -> ARRAY_OVERHEAD_BYTES + ArrayFootprint.estimateBytes(array.length, Long.BYTES))
+                array ->
+                    ARRAY_OVERHEAD_BYTES + ArrayFootprint.estimateBytes(array.length, Long.BYTES))
             .sum();
     partitions = newPartitions;
   }

@@ -137,7 +137,7 @@ final class ShardValueIndex {
               copy.boundedSnapshotId = value.boundedSnapshotId;
               if (copy.count > 0) {
                 result.putSeries(shardValue, copy);
-result.updateSize(copy);
+                result.updateSize(copy);
               }
             });
     return result;

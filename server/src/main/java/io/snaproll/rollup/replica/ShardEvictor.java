@@ -327,9 +327,7 @@ final class ShardEvictor {
       environment.schedule(
           RETRY_DELAY_MILLIS,
           memory.getEvictionExecutor(),
-          () ->
-              finishPreparation(
-                  new Prepared(index, !loads.isEmpty(), null)));
+          () -> finishPreparation(new Prepared(index, !loads.isEmpty(), null)));
     }
   }
 

@@ -68,6 +68,9 @@ final class NormalizedTileBenchmark {
   private final Map<String, long[]> nanosAndCounts = new TreeMap<>();
   private long snapshotId;
 
+  /** Null, or the history's last checkpoint, as a node reads it for a tag or an old pin. */
+  private RollupFixture archived;
+
   private NormalizedTileBenchmark() throws IOException {
     fixture = new RollupFixture(Files.readString(Path.of("examples/normalized.sql")), 64);
     views = fixture.schema.views();
@@ -91,7 +94,8 @@ final class NormalizedTileBenchmark {
     }
     snapshotId = checkpoints.findNewestCheckpointId();
     checkpoints.restoreShards(snapshotId, heapBytes / fixture.shards.length);
-    for (Shard shard : fixture.shards) {
+    archived = checkpoints.openArchived(snapshotId);
+    for (Shard shard : archived.shards) {
       for (Segment segment : shard.listSegments()) {
         segment.loadAll();
       }
@@ -155,6 +159,10 @@ final class NormalizedTileBenchmark {
           texts.add(type.texts.get());
         }
         measureWork(type.name, texts.size(), () -> texts.forEach(text -> answerTile(type, text)));
+        if (archived != null && i % 5 == 0) {
+          Query query = fixture.parser.parse(type.texts.get());
+          measureWork(type.name + " at a tag", 1, () -> runScan(query, archived));
+        }
       }
     }
     System.out.printf(
@@ -189,15 +197,17 @@ final class NormalizedTileBenchmark {
       results.getFirst().writeJson(output);
       return;
     }
-    measureWork(
-        type.name + ", of which scans",
-        1,
-        () ->
-            QueryResult.merge(
-                    query,
-                    List.of(fixture.getShardSet().execute(query, snapshotId, WorkLimits.NONE)),
-                    WorkLimits.NONE)
-                .writeJson(output));
+    measureWork(type.name + ", of which scans", 1, () -> runScan(query, fixture));
+  }
+
+  private void runScan(Query query, RollupFixture source) {
+    long readId = source.shards[0].snapshotId();
+    output.clear();
+    QueryResult.merge(
+            query,
+            List.of(source.getShardSet().execute(query, readId, WorkLimits.NONE)),
+            WorkLimits.NONE)
+        .writeJson(output);
   }
 
   private List<TileType> listTileTypes() {

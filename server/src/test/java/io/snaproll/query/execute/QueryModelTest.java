@@ -177,7 +177,12 @@ final class QueryModelTest {
       } else if (snapshotId % 3 == 0) {
         for (Shard shard : fixture.shards) {
           ShardEviction.evictCells(
-              shard, fixture.schema, prepared.removeFirst(), new long[0], maxHeapBytes, Long.MAX_VALUE);
+              shard,
+              fixture.schema,
+              prepared.removeFirst(),
+              new long[0],
+              maxHeapBytes,
+              Long.MAX_VALUE);
         }
         oldestId = fixture.shards[0].oldestSnapshotId();
       }
