@@ -31,13 +31,15 @@ final class RecomputedTags {
   private boolean isComputing;
 
   RecomputedTags(SchemaCatalog catalog, RowReader reader, CurrentTable table, View rows) {
+    fileViewId = findFirstViewId(catalog.getVersions(), rows);
     this.catalog = catalog;
     this.reader = reader;
     this.table = table;
+  }
+
+  private static int findFirstViewId(SchemaCatalog.Versions versions, View rows) {
     int tableId = rows.tables().getFirst().id();
-    SchemaCatalog.Versions versions = catalog.getVersions();
-    fileViewId =
-        versions.schemas().stream()
+    return versions.schemas().stream()
             .flatMap(schema -> schema.listRowViewIds(tableId).stream())
             .filter(viewId -> viewId >= versions.getLatest().getFirstRowViewId(tableId))
             .reduce(rows.id(), Math::min);

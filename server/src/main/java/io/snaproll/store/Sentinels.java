@@ -80,6 +80,7 @@ final class Sentinels {
   private final Deque<String> ownKeys = new ArrayDeque<>();
   private volatile @Nullable String foundAnnouncedKey;
   private volatile @Nullable Append confirmedAppend;
+  private volatile @Nullable String lastDeletedKey;
   private Set<String> keysAtLastCleanup = Set.of();
   private long renewalCount;
 
@@ -161,7 +162,13 @@ final class Sentinels {
         return false;
       }
     }
-    return key == null || store.get(key) != null;
+    return key == null || store.get(key) != null || (hasDeleted(key) && findOwnKey());
+  }
+
+  /** A check that is delayed for several renewals may read a sentinel that has been replaced. */
+  private boolean hasDeleted(String key) {
+    String deleted = lastDeletedKey;
+    return deleted != null && (deleted.equals(key) || isSuccessor(deleted, key));
   }
 
   /**
@@ -217,7 +224,9 @@ final class Sentinels {
   void deleteReplaced(ObjectStore checkedStore) throws IOException {
     if (ownKeys.size() >= RETAINED_COUNT + RENEWALS_PER_DELETION) {
       while (ownKeys.size() > RETAINED_COUNT) {
-        store.delete(ownKeys.remove());
+        String key = ownKeys.remove();
+        lastDeletedKey = key;
+        store.delete(key);
       }
     }
     if (renewalCount % RENEWALS_PER_CLEANUP == 1) {

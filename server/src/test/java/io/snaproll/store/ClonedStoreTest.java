@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,6 +23,7 @@ class ClonedStoreTest {
 
   private final AtomicLong clockMillis = new AtomicLong();
   private final AtomicInteger requestCount = new AtomicInteger();
+  private final AtomicBoolean delaysNextRead = new AtomicBoolean();
   @TempDir private Path directory;
   private volatile ObjectStore target;
   private BoundStore store;
@@ -70,6 +72,14 @@ class ClonedStoreTest {
     appendEntry(2);
 
     assertThat(requestCount).hasValue(firstCount);
+  }
+
+  @Test
+  void checkThatOutlastsItsSentinelRevealsNoClone() throws IOException {
+    delaysNextRead.set(true);
+
+    assertThat(store.list("log/")).isEmpty();
+    assertThat(delaysNextRead).isFalse();
   }
 
   @Test
@@ -123,6 +133,11 @@ class ClonedStoreTest {
         ObjectStore.class,
         (_, method, arguments) -> {
           requestCount.incrementAndGet();
+          if (method.getName().equals("get") && delaysNextRead.getAndSet(false)) {
+            for (int i = 0; i < Sentinels.RETAINED_COUNT + Sentinels.RENEWALS_PER_DELETION; i++) {
+              store.renewSentinel();
+            }
+          }
           try {
             return method.getName().equals("readFingerprint")
                 ? ""
