@@ -40,9 +40,9 @@ final class RecomputedTags {
   private static int findFirstViewId(SchemaCatalog.Versions versions, View rows) {
     int tableId = rows.tables().getFirst().id();
     return versions.schemas().stream()
-            .flatMap(schema -> schema.listRowViewIds(tableId).stream())
-            .filter(viewId -> viewId >= versions.getLatest().getFirstRowViewId(tableId))
-            .reduce(rows.id(), Math::min);
+        .flatMap(schema -> schema.listRowViewIds(tableId).stream())
+        .filter(viewId -> viewId >= versions.getLatest().getFirstRowViewId(tableId))
+        .reduce(rows.id(), Math::min);
   }
 
   /** {@code hasUnknownVersion} is true unless this publisher wrote the table's last version. */

@@ -85,11 +85,20 @@ class ThrottledClusterTest {
       int leaderIndex = nodes.getFirst().state().getLeader().port();
       BoundStore follower = stores.get((leaderIndex + 1) % NODE_COUNT);
 
-      stores.get(leaderIndex).renewSentinel();
-
-      // The follower has written none, so only an announced sentinel can be missing.
+      // The follower has written none, so only an announced sentinel can be missing. It needs
+      // that only once, so every read fails but the leader's read-back before the announcement.
+      AtomicInteger readCount = new AtomicInteger();
       proxy.inject(
-          "^GET .*/sentinel-", Integer.MAX_VALUE, FaultProxy.respondWithError(404, "NoSuchKey"));
+          "^GET .*/sentinel-",
+          Integer.MAX_VALUE,
+          request ->
+              readCount.incrementAndGet() == 1
+                  ? request.forward()
+                  : FaultProxy.respondWithError(404, "NoSuchKey").respond(request));
+
+      // The check of its cleanup, which follows the announcement, misses the sentinel too.
+      assertThatIOException().isThrownBy(stores.get(leaderIndex)::renewSentinel);
+
       LocalCluster.waitUntil(
           () -> catchThrowable(() -> follower.list("data/")) != null, LocalCluster.TIMEOUT);
       assertThatIOException()
