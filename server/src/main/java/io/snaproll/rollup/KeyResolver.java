@@ -6,12 +6,12 @@ import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.segment.SegmentTable;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.nio.ByteBuffer;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntPredicate;
 
 /**
@@ -29,10 +29,10 @@ final class KeyResolver implements SeriesResolver {
   private final RankingContext context;
   private final List<SegmentTable> layers;
   private final List<Series> seriesById = new ArrayList<>();
-  private final Map<ByteBuffer, Integer> idsByKey = new HashMap<>(64);
+  private final Object2IntMap<byte[]> idsByKey = new Object2IntOpenCustomHashMap<>(48, ByteArrays.HASH_STRATEGY);
 
   /** By the part in the high half and the series index in the low half. */
-  private final Long2IntMap idsByIndex = new Long2IntOpenHashMap(128);
+  private final Long2IntMap idsByIndex = new Long2IntOpenHashMap(96);
 
   KeyResolver(LayeredReader reader, RankingContext context) {
     this.reader = reader;
@@ -41,19 +41,25 @@ final class KeyResolver implements SeriesResolver {
   }
 
   @Override
-  public int identifySeries(int part, int seriesIndex) {
-    long index = ((long) part << Integer.SIZE) | seriesIndex;
-    int seriesId = idsByIndex.getOrDefault(index, ABSENT);
-    if (seriesId == ABSENT) {
-      byte[] key =
-          part < layers.size()
-              ? layers.get(part).getKey(seriesIndex)
-              : StoredKeys.encodeKey(reader.overlay(), seriesIndex);
-      seriesId = idsByKey.computeIfAbsent(ByteBuffer.wrap(key), _ -> addSeries(key));
-      seriesById.get(seriesId).indexes[part] = seriesIndex;
-      idsByIndex.put(index, seriesId);
+  public void identifySeries(int part, int[] series, int count) {
+    long partBits = (long) part << Integer.SIZE;
+    int[] unknownSeries = new int[count];
+    int unknownCount = 0;
+    for (int i = 0; i < count; i++) {
+      if (!idsByIndex.containsKey(partBits | series[i])) {
+        unknownSeries[unknownCount++] = series[i];
+      }
     }
-    return seriesId;
+    byte[][] keys = readKeys(part, Arrays.copyOf(unknownSeries, unknownCount));
+    for (int i = 0; i < unknownCount; i++) {
+      int seriesId = idsByKey.getOrDefault(keys[i], ABSENT);
+      seriesId = seriesId == ABSENT ? addSeries(keys[i]) : seriesId;
+      seriesById.get(seriesId).indexes[part] = unknownSeries[i];
+      idsByIndex.put(partBits | unknownSeries[i], seriesId);
+    }
+    for (int i = 0; i < count; i++) {
+      series[i] = idsByIndex.get(partBits | series[i]);
+    }
   }
 
   @Override
@@ -76,7 +82,7 @@ final class KeyResolver implements SeriesResolver {
                 : reader.overlay().catalog().findSeriesByValues(values);
       }
       if (unifiedIndex == ABSENT && indexes[part] != ABSENT) {
-        unifiedIndex = new OfLayers(reader, context.filter).identifySeries(part, indexes[part]);
+        unifiedIndex = SeriesResolver.unifyIndex(reader, part, indexes[part]);
       }
     }
     reader.addResolvedSeries(
@@ -86,7 +92,23 @@ final class KeyResolver implements SeriesResolver {
     return unifiedIndex;
   }
 
+  private byte[][] readKeys(int part, int[] series) {
+    if (part < layers.size()) {
+      return layers.get(part).getKeys(series, series.length);
+    }
+    TableLayout layout = reader.layout();
+    int width = layout.view().storedDimensions().size();
+    DimensionValue[] values = new DimensionValue[series.length * width];
+    for (int dimension : layout.seriesDimensions()) {
+      reader.overlay().copyValues(dimension, series, values, dimension, width);
+    }
+    byte[][] keys = new byte[series.length][];
+    Arrays.setAll(keys, i -> StoredKeys.encodeKey(layout, dimension -> values[i * width + dimension]));
+    return keys;
+  }
+
   private int addSeries(byte[] key) {
+    idsByKey.put(key, seriesById.size());
     reader.overlay().reserveBuffer(BYTES_PER_SERIES + 2L * key.length);
     var _ = context.tryChargeKeyBytes(key.length);
     int[] indexes = new int[layers.size() + 1];

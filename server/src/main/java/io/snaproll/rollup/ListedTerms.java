@@ -69,17 +69,14 @@ final class ListedTerms {
   }
 
   void addTerm(int seriesId, long term) {
-    int number = numbersById.computeIfAbsent(seriesId, _ -> seriesIds.size());
+    int number = numbersById.getOrDefault(seriesId, seriesIds.size());
     if (number == seriesIds.size()) {
+      numbersById.put(seriesId, number);
       seriesIds.add(seriesId);
     }
     numbers.add(number);
     terms.add(Math.max(0, term));
     ends[currentSource]++;
-  }
-
-  int countTerms() {
-    return terms.size();
   }
 
   /** Must be called after a change of the terms. */

@@ -91,24 +91,21 @@ final class RankedSources {
   }
 
   private void addLayer(LayeredReader layered, SegmentTable table, int layer) {
-    int fromSeries = SegmentTable.ABSENT;
-    int toSeries = SegmentTable.ABSENT;
+    int[] range = null;
     for (LayeredSlice slice : layered.getSlices(false)) {
       for (LayeredSlice.Part part : slice.parts()) {
         if (part.layer() != layer) {
           continue;
         }
-        if (shardValue != null && fromSeries == SegmentTable.ABSENT) {
-          byte[] prefix = StoredKeys.encodePrefix(shardValue);
-          fromSeries = table.findPrefixBound(prefix, false);
-          toSeries = table.findPrefixBound(prefix, true);
-        }
         PageTerms terms =
             new PageTerms(part.page(), slice.slotMask(), context.accumulatorIndex, context.unitTag);
         if (shardValue == null) {
           addSource(terms, layer);
-        } else if (fromSeries < toSeries) {
-          addSource(new RangeTerms(table, terms, fromSeries, toSeries), layer);
+          continue;
+        }
+        range = range != null ? range : table.findPrefixRange(StoredKeys.encodePrefix(shardValue));
+        if (range[0] < range[1]) {
+          addSource(new RangeTerms(table, terms, range[0], range[1]), layer);
         }
       }
     }

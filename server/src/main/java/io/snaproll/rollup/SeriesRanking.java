@@ -43,7 +43,40 @@ public final class SeriesRanking {
   private static final int TERM_COST = 2;
   private static final int ROW_COST = 16;
 
-  private static final int TERMS_PER_RESERVATION = 1_024;
+  private static final int TERMS_PER_BATCH = 32;
+
+  /** Lists terms of one part in batches, so that the cache misses of their keys overlap. */
+  private final class TermBatch implements SegmentPage.TotalConsumer {
+    private final int part;
+    private final int[] series = new int[TERMS_PER_BATCH];
+    private final long[] terms = new long[TERMS_PER_BATCH];
+    private int count;
+
+    TermBatch(int part) {
+      this.part = part;
+    }
+
+    @Override
+    public void accept(int seriesIndex, long term) {
+      series[count] = seriesIndex;
+      terms[count++] = term;
+      if (count == TERMS_PER_BATCH) {
+        flushTerms();
+      }
+    }
+
+    void flushTerms() {
+      if (count > 0 && context.tryChargeBlocks((long) count * TERM_COST)) {
+        reader.getHeapReader().recordExaminedSeries(count);
+        reader.getHeapReader().reserveBuffer((long) count * ListedTerms.BYTES_PER_TERM);
+        requireNonNull(resolver).identifySeries(part, series, count);
+        for (int i = 0; i < count; i++) {
+          getListedTerms().addTerm(series[i], terms[i]);
+        }
+      }
+      count = 0;
+    }
+  }
 
   private final TableReader reader;
   private final RankingContext context;
@@ -239,26 +272,14 @@ public final class SeriesRanking {
       return;
     }
     RankedTerms source = requireNonNull(sources).getSource(index);
-    int part = sources.getPart(index);
-    SegmentPage.TotalConsumer consumer = (seriesIndex, term) -> addTerm(part, seriesIndex, term);
+    TermBatch consumer = new TermBatch(sources.getPart(index));
     listed.startSource(index, cutoff);
     if (cutoff >= 0 && cutoff >= source.findFloor()) {
       source.passLeaders(leaderCutoff, consumer);
     } else if (context.tryChargeBlocks(source.estimateScanCost())) {
       source.scanTerms(cutoff, consumer);
     }
-  }
-
-  private void addTerm(int part, int seriesIndex, long term) {
-    if (context.tryChargeBlocks(TERM_COST)) {
-      ListedTerms listed = requireNonNull(listedTerms);
-      HeapReader heap = reader.getHeapReader();
-      heap.recordExaminedSeries(1);
-      if ((listed.countTerms() + 1) % TERMS_PER_RESERVATION == 0) {
-        heap.reserveBuffer(TERMS_PER_RESERVATION * (long) ListedTerms.BYTES_PER_TERM);
-      }
-      listed.addTerm(requireNonNull(resolver).identifySeries(part, seriesIndex), term);
-    }
+    consumer.flushTerms();
   }
 
   private int @Nullable [] takeSeries(long threshold, boolean byUpperBound, long minBatchSize) {

@@ -9,8 +9,8 @@ import java.util.function.IntPredicate;
  * are its layers and then the heap, and each numbers its own series. One thread owns it.
  */
 interface SeriesResolver {
-  /** Returns a number that stands for the series in all parts. */
-  int identifySeries(int part, int seriesIndex);
+  /** Replaces each series of a part by its <em>id</em>, which stands for it in all parts. */
+  void identifySeries(int part, int[] series, int count);
 
   /**
    * Prepares a series for a scan, and returns its index in the reader, or ABSENT unless it matches.
@@ -19,12 +19,17 @@ interface SeriesResolver {
    */
   int resolveSeries(int seriesId, IntPredicate isComplete);
 
+  static int unifyIndex(LayeredReader reader, int part, int seriesIndex) {
+    TableBase base = reader.base();
+    return part < base.layers().size()
+        ? base.unifyIndex(part, seriesIndex)
+        : base.unifyOverlayIndex(reader.overlay(), seriesIndex);
+  }
+
   /** The series ids of a table without a base are its series indexes. */
   record OfHeap(HeapReader reader, SeriesFilter filter) implements SeriesResolver {
     @Override
-    public int identifySeries(int part, int seriesIndex) {
-      return seriesIndex;
-    }
+    public void identifySeries(int part, int[] series, int count) {}
 
     @Override
     public int resolveSeries(int seriesId, IntPredicate isComplete) {
@@ -36,11 +41,10 @@ interface SeriesResolver {
   /** The series ids are unified indexes, which are cached for the shard's recurring leaders. */
   record OfLayers(LayeredReader reader, SeriesFilter filter) implements SeriesResolver {
     @Override
-    public int identifySeries(int part, int seriesIndex) {
-      TableBase base = reader.base();
-      return part < base.layers().size()
-          ? base.unifyIndex(part, seriesIndex)
-          : base.unifyOverlayIndex(reader.overlay(), seriesIndex);
+    public void identifySeries(int part, int[] series, int count) {
+      for (int i = 0; i < count; i++) {
+        series[i] = unifyIndex(reader, part, series[i]);
+      }
     }
 
     @Override

@@ -4,6 +4,7 @@ import static io.snaproll.rollup.segment.Block.SLOT_COUNT;
 
 import io.snaproll.common.ByteReader;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -170,16 +171,7 @@ public final class SegmentPage {
     for (int first = fromBlock; first < toBlock; first += DIRECTORY_BATCH_SIZE) {
       int length = DIRECTORY_ENTRY_LENGTH * Math.min(toBlock - first, DIRECTORY_BATCH_SIZE);
       file.copyWords(getDirectoryOffset(first), entries, length);
-      for (int i = 0; i < length; i += DIRECTORY_ENTRY_LENGTH) {
-        int slotMask = (int) (entries[i] >>> Integer.SIZE);
-        long location = entries[i + 1];
-        if (matchesUnitTag(location, unitTag) && (age > 0 || (slotMask & selectedSlots) != 0)) {
-          long total = sumBlock(location, slotMask, selectedSlots, accumulatorIndex);
-          if (total > cutoff) {
-            consumer.accept((int) entries[i], total);
-          }
-        }
-      }
+      sumEntries(entries, length, selectedSlots, accumulatorIndex, unitTag, cutoff, consumer);
     }
   }
 
@@ -262,13 +254,55 @@ public final class SegmentPage {
       int accumulatorIndex,
       long cutoff,
       TotalConsumer consumer) {
+    long[] entries = new long[DIRECTORY_ENTRY_LENGTH * leaders.length];
+    int length = 0;
     for (int i = 0; i < leaders.length && RoundedBounds.getLeaderBound(leaders[i]) > cutoff; i++) {
-      int blockIndex = RoundedBounds.getLeaderIndex(leaders[i]);
-      long total =
-          sumBlock(
-              getLocation(blockIndex), getSlotMask(blockIndex), selectedSlots, accumulatorIndex);
+      long offset = getDirectoryOffset(RoundedBounds.getLeaderIndex(leaders[i]));
+      entries[length++] = offset;
+      entries[length++] = offset + Long.BYTES;
+    }
+    file.gatherLongs(entries, length);
+    sumEntries(entries, length, selectedSlots, accumulatorIndex, PageTerms.ALL_UNITS, cutoff, consumer);
+  }
+
+  /** Like {@link #sumBlocks}, for directory entries. The cache misses of their rows overlap. */
+  private void sumEntries(
+      long[] entries, int length, int selectedSlots, int accumulatorIndex, int unitTag, long cutoff, TotalConsumer consumer) {
+    int fromSlot = Integer.numberOfTrailingZeros(selectedSlots);
+    int toSlot = fromSlot + Integer.bitCount(selectedSlots);
+    boolean isOneDifference = age == 0 && toSlot == SLOT_COUNT - Integer.numberOfLeadingZeros(selectedSlots);
+    // For each kept entry, the offsets of its last selected total and of the one before the first.
+    long[] offsets = new long[length];
+    int end = 0;
+    for (int i = 0; i < length; i += DIRECTORY_ENTRY_LENGTH) {
+      int slotMask = (int) (entries[i] >>> Integer.SIZE);
+      long location = entries[i + 1];
+      if (!matchesUnitTag(location, unitTag) || (age == 0 && (slotMask & selectedSlots) == 0)) {
+        continue;
+      }
+      if (isOneDifference) {
+        int lastRow = countRowsBefore(slotMask, toSlot) - 1;
+        int fromRow = countRowsBefore(slotMask, fromSlot);
+        offsets[end] = getTotalOffset(location, lastRow, accumulatorIndex);
+        offsets[end + 1] = getTotalOffset(location, fromRow == 0 ? lastRow : fromRow - 1, accumulatorIndex);
+        entries[end++] = entries[i];
+        entries[end++] = location;
+      } else {
+        long total = sumBlock(location, slotMask, selectedSlots, accumulatorIndex);
+        if (total > cutoff) {
+          consumer.accept((int) entries[i], total);
+        }
+      }
+    }
+    long[] words = new long[end];
+    Arrays.setAll(words, i -> offsets[i] & -Long.BYTES);
+    file.gatherLongs(words, end);
+    for (int i = 0; i < end; i += DIRECTORY_ENTRY_LENGTH) {
+      long location = entries[i + 1];
+      long total = extractTotal(location, offsets[i], words[i]);
+      total -= offsets[i + 1] == offsets[i] ? 0 : extractTotal(location, offsets[i + 1], words[i + 1]);
       if (total > cutoff) {
-        consumer.accept(getSeriesIndex(blockIndex), total);
+        consumer.accept((int) entries[i], total);
       }
     }
   }
@@ -344,10 +378,18 @@ public final class SegmentPage {
   }
 
   private long getTotal(long location, int row, int accumulatorIndex) {
+    long offset = getTotalOffset(location, row, accumulatorIndex);
+    return extractTotal(location, offset, file.getLong(offset & -Long.BYTES));
+  }
+
+  private long getTotalOffset(long location, int row, int accumulatorIndex) {
     long index = (long) row * width + accumulatorIndex;
-    return isWide(location)
-        ? file.getLong(getOffset(location) + index * Long.BYTES)
-        : file.getInt(getOffset(location) + index * Integer.BYTES);
+    return getOffset(location) + index * (isWide(location) ? Long.BYTES : Integer.BYTES);
+  }
+
+  /** Returns the total at {@code offset} from the word that contains it. */
+  private static long extractTotal(long location, long offset, long word) {
+    return isWide(location) ? word : (int) (word >>> (offset * Byte.SIZE));
   }
 
   /** Passes the negation of each selected change that is later than the snapshot. */

@@ -94,6 +94,42 @@ public final class SegmentTable {
     return (int) (getKeyOffset(seriesIndex + 1) - getKeyOffset(seriesIndex));
   }
 
+  /** Like {@link #getKey} for the first {@code count} of {@code series}, whose cache misses overlap. */
+  public byte[][] getKeys(int[] series, int count) {
+    long[] entries = new long[2 * count];
+    Arrays.setAll(entries, i -> keyOffsetsOffset + (series[i / 2] + (long) (i % 2)) * Long.BYTES);
+    file.gatherLongs(entries, entries.length);
+    long[] firstWords = new long[count];
+    Arrays.setAll(firstWords, i -> (entries[2 * i] >>> 1) & -Long.BYTES);
+    file.gatherLongs(firstWords, count);
+    byte[][] keys = new byte[count][];
+    for (int i = 0; i < count; i++) {
+      long offset = entries[2 * i] >>> 1;
+      keys[i] = file.getBytes(offset, (int) ((entries[2 * i + 1] >>> 1) - offset));
+    }
+    return keys;
+  }
+
+  /**
+   * Returns both results of {@link #findPrefixBound}. It first tries the ends of the bucket, which
+   * mostly has the series of one shard value only.
+   */
+  public int[] findPrefixRange(byte[] prefix) {
+    long offset = getBucketOffset(prefix);
+    int[] range = {file.getInt(offset), file.getInt(offset + Integer.BYTES)};
+    if (range[0] < range[1]) {
+      long[] entries = {
+        keyOffsetsOffset + (long) range[0] * Long.BYTES, keyOffsetsOffset + (range[1] - 1L) * Long.BYTES
+      };
+      file.gatherLongs(entries, entries.length);
+      Arrays.setAll(entries, i -> (entries[i] >>> 1) & -Long.BYTES);
+      file.gatherLongs(entries, entries.length);
+      range[0] = compareKey(range[0], prefix) >= 0 ? range[0] : findPrefixBound(prefix, false);
+      range[1] = compareKey(range[1] - 1, prefix) <= 0 ? range[1] : findPrefixBound(prefix, true);
+    }
+    return range;
+  }
+
   /** Returns the index of the series with {@code key}, or {@link #ABSENT}. */
   public int findSeries(byte[] key) {
     int index = findPrefixBound(key, false);
