@@ -66,30 +66,47 @@ final class KeyResolver implements SeriesResolver {
   public int resolveSeries(int seriesId, IntPredicate isComplete) {
     Series series = seriesById.get(seriesId);
     DimensionValue[] values = StoredKeys.decodeKey(reader.layout(), series.key);
-    for (int dimension : reader.layout().seriesDimensions()) {
-      DimensionFilter condition = context.filter.filters()[dimension];
-      if (condition != null && !condition.matches(values[dimension])) {
-        return ABSENT;
-      }
+    if (!context.filter.matchesSeries(reader.layout(), values)) {
+      return ABSENT;
     }
+    int overlayPart = layers.size();
+    if (series.indexes[overlayPart] == ABSENT && !isComplete.test(overlayPart)) {
+      series.indexes[overlayPart] = reader.overlay().catalog().findSeriesByValues(values);
+    }
+    return registerSeries(series, values, isComplete).unifiedIndex();
+  }
+
+  /** Like {@link #resolveSeries}, whatever the filter, if no series of the overlay was identified. */
+  LayeredReader.ResolvedSeries resolveInBase(int seriesId, IntPredicate isComplete) {
+    Series series = seriesById.get(seriesId);
+    return registerSeries(series, StoredKeys.decodeKey(reader.layout(), series.key), isComplete);
+  }
+
+  /** The ids are numbered from 0. */
+  int countSeries() {
+    return seriesById.size();
+  }
+
+  private LayeredReader.ResolvedSeries registerSeries(
+      Series series, DimensionValue[] values, IntPredicate isComplete) {
     int[] indexes = series.indexes;
-    int unifiedIndex = ABSENT;
-    for (int part = 0; part <= layers.size(); part++) {
-      if (indexes[part] == ABSENT && !isComplete.test(part)) {
-        indexes[part] =
-            part < layers.size()
-                ? layers.get(part).findSeries(series.key)
-                : reader.overlay().catalog().findSeriesByValues(values);
-      }
-      if (unifiedIndex == ABSENT && indexes[part] != ABSENT) {
-        unifiedIndex = SeriesResolver.unifyIndex(reader, part, indexes[part]);
+    for (int layer = 0; layer < layers.size(); layer++) {
+      if (indexes[layer] == ABSENT && !isComplete.test(layer)) {
+        indexes[layer] = layers.get(layer).findSeries(series.key);
       }
     }
-    reader.addResolvedSeries(
+    int part = 0;
+    while (indexes[part] == ABSENT) {
+      part++;
+    }
+    LayeredReader.ResolvedSeries resolved =
         new LayeredReader.ResolvedSeries(
-            unifiedIndex, series.key, values, Arrays.copyOf(indexes, layers.size())),
-        indexes[layers.size()]);
-    return unifiedIndex;
+            SeriesResolver.unifyIndex(reader, part, indexes[part]),
+            series.key,
+            values,
+            Arrays.copyOf(indexes, layers.size()));
+    reader.addResolvedSeries(resolved, indexes[layers.size()]);
+    return resolved;
   }
 
   private byte[][] readKeys(int part, int[] series) {

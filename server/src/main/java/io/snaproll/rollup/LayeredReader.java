@@ -38,6 +38,7 @@ final class LayeredReader extends TableReader {
   /** A scan of more shard values does not keep their keys, for which it reserves no memory. */
   private static final int MAX_RESOLVED_VALUE_COUNT = 16;
 
+  /** {@code layerIndexes} is empty if they are unknown. */
   record ResolvedSeries(
       int unifiedIndex, byte[] key, DimensionValue[] values, int[] layerIndexes) {}
 
@@ -53,6 +54,9 @@ final class LayeredReader extends TableReader {
   private final Int2ObjectMap<ResolvedSeries> resolvedSeries = new Int2ObjectOpenHashMap<>(4);
 
   private @Nullable LinePrefetcher prefetcher;
+  /** By unified index, the terms of the base's total of some series, which a ranking had at hand. */
+  private final Int2ObjectMap<List<long[]>> baseTermsBySeries = new Int2ObjectOpenHashMap<>(4);
+
   private @Nullable List<LayeredSlice> slices;
   private @Nullable List<LayeredSlice> excessSlices;
 
@@ -291,6 +295,50 @@ final class LayeredReader extends TableReader {
     }
   }
 
+  /** Like {@link #addResolvedSeries}. With {@code baseTerms}, a scan of its total reads no segment. */
+  void addRankedSeries(
+      int unifiedIndex, byte[] key, DimensionValue[] values, int overlayIndex, @Nullable List<long[]> baseTerms) {
+    addResolvedSeries(new ResolvedSeries(unifiedIndex, key, values, IntArrays.EMPTY_ARRAY), overlayIndex);
+    if (baseTerms != null) {
+      baseTermsBySeries.put(unifiedIndex, baseTerms);
+    }
+  }
+
+  @Override
+  public void scan(int[] series, boolean byTime, CellConsumer consumer) {
+    if (byTime || baseTermsBySeries.isEmpty()) {
+      super.scan(series, byTime, consumer);
+      return;
+    }
+    IntArrayList overlayPositions = new IntArrayList();
+    IntArrayList otherPositions = new IntArrayList();
+    for (int position = 0; position < series.length; position++) {
+      List<long[]> terms = baseTermsBySeries.get(series[position]);
+      if (terms == null) {
+        otherPositions.add(position);
+        continue;
+      }
+      for (long[] term : terms) {
+        consumer.accept(position, 0, 1, term, 0);
+      }
+      if (findOverlayIndex(series[position]) != ABSENT) {
+        overlayPositions.add(position);
+      }
+    }
+    int[] overlaySeries = new int[overlayPositions.size()];
+    Arrays.setAll(overlaySeries, i -> findOverlayIndex(series[overlayPositions.getInt(i)]));
+    overlay.scan(overlaySeries, false, mapPositions(overlayPositions, consumer));
+    if (!otherPositions.isEmpty()) {
+      int[] otherSeries = otherPositions.intStream().map(position -> series[position]).toArray();
+      super.scan(otherSeries, false, mapPositions(otherPositions, consumer));
+    }
+  }
+
+  private static CellConsumer mapPositions(IntArrayList positions, CellConsumer consumer) {
+    return (index, startTime, slotMask, addends, shift) ->
+        consumer.accept(positions.getInt(index), startTime, slotMask, addends, shift);
+  }
+
   void clearResolvedSeries() {
     resolvedSeries.clear();
     overlayIndexes.clear();
@@ -301,7 +349,7 @@ final class LayeredReader extends TableReader {
     return overlayIndexes.getOrDefault(seriesIndex, ABSENT);
   }
 
-  private byte[] getStoredKey(int seriesIndex) {
+  byte[] getStoredKey(int seriesIndex) {
     int layer = base.findFirstLayer(seriesIndex);
     int index = seriesIndex - base.getFirstIndex(layer);
     return layer == layerCount
@@ -330,12 +378,9 @@ final class LayeredReader extends TableReader {
     if (!matchesFilter(seriesIndex, filter)) {
       return false;
     }
-    DimensionValue shardValue = decodeValues(seriesIndex)[layout().view().shardDimensionIndex()];
-    for (int overlayIndex : overlay.selectSeries(filter, shardValue)) {
-      if (base.unifyOverlayIndex(overlay, overlayIndex) == seriesIndex) {
-        overlayIndexes.put(seriesIndex, overlayIndex);
-        break;
-      }
+    int overlayIndex = overlay.catalog().findSeriesByValues(decodeValues(seriesIndex));
+    if (overlayIndex != ABSENT) {
+      overlayIndexes.put(seriesIndex, overlayIndex);
     }
     return true;
   }
@@ -343,7 +388,7 @@ final class LayeredReader extends TableReader {
   /** Stores each layer's index of a series, or {@link SegmentTable#ABSENT}, from {@code offset}. */
   void copyLayerIndexes(int seriesIndex, int[] target, int offset) {
     ResolvedSeries resolved = resolvedSeries.get(seriesIndex);
-    if (resolved != null) {
+    if (resolved != null && resolved.layerIndexes.length > 0) {
       System.arraycopy(resolved.layerIndexes, 0, target, offset, layerCount);
       return;
     }

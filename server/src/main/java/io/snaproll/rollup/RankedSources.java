@@ -30,14 +30,21 @@ final class RankedSources {
   /** Null for all series of the table. */
   private final @Nullable DimensionValue shardValue;
 
+  /** Empty unless {@code isMerged}. */
+  private List<MergedTerms> mergedSources = List.of();
+
+  private boolean isMerged;
+
   RankedSources(TableReader reader, RankingContext context, @Nullable DimensionValue shardValue) {
     this.reader = reader;
     this.context = context;
     this.shardValue = shardValue;
     int layerCount = 0;
     if (reader instanceof LayeredReader layered) {
-      for (SegmentTable table : layered.base().layers()) {
-        addLayer(layered, table, layerCount++);
+      layerCount = layered.base().layers().size();
+      isMerged = shardValue != null && tryAddMergedLayers(layered, shardValue);
+      for (int layer = 0; layer < layerCount && !isMerged; layer++) {
+        addLayer(layered, layered.base().layers().get(layer), layer);
       }
     }
     addHeap(reader.getHeapReader(), layerCount);
@@ -84,10 +91,38 @@ final class RankedSources {
     return switch (reader) {
       case HeapReader heap -> new SeriesResolver.OfHeap(heap, context.filter);
       case LayeredReader layered ->
-          shardValue == null
-              ? new SeriesResolver.OfLayers(layered, context.filter)
+          shardValue == null || isMerged
+              ? new UnifiedResolver(layered, context.filter, mergedSources)
               : new KeyResolver(layered, context);
     };
+  }
+
+  /** Returns the terms of a shard value in one page of one layer. */
+  static RangeTerms openRange(
+      LayeredReader reader, RankingContext context, LayeredSlice slice, LayeredSlice.Part part, DimensionValue shardValue) {
+    SegmentTable table = reader.base().layers().get(part.layer());
+    int[] range = table.findPrefixRange(StoredKeys.encodePrefix(shardValue));
+    PageTerms terms = new PageTerms(part.page(), slice.slotMask(), context.accumulatorIndex, context.unitTag);
+    return new RangeTerms(table, terms, range[0], range[1]);
+  }
+
+  /** Adds one source for each page of the base, if all have {@link MergedLeaders}. */
+  private boolean tryAddMergedLayers(LayeredReader layered, DimensionValue value) {
+    List<LayeredSlice> slices = layered.getSlices(false);
+    List<MergedTerms> merged = new ArrayList<>(slices.size());
+    for (LayeredSlice slice : slices) {
+      MergedLeaders leaders = MergedLeadersCache.findLeaders(layered, context, slice.startTime(), value);
+      if (leaders != null && context.tryChargeBlocks(leaders.countMembers())) {
+        merged.add(new MergedTerms(layered, context, slice, value, leaders));
+      }
+    }
+    if (merged.size() < slices.size()) {
+      return false;
+    }
+    mergedSources = merged;
+    // The series indexes of layer 0 are unified ones too.
+    merged.forEach(source -> addSource(source, 0));
+    return true;
   }
 
   private void addLayer(LayeredReader layered, SegmentTable table, int layer) {

@@ -118,7 +118,7 @@ final class SeriesCatalog {
     int[] dimensions = layout.seriesDimensions();
     DimensionColumn column = null;
     int list = DimensionColumn.NO_LIST;
-    int count = 0;
+    int count = seriesCount;
     for (int dimension : dimensions) {
       if (columns[dimension] instanceof DimensionColumn index) {
         int otherList = index.findList(values[dimension]);
@@ -126,15 +126,15 @@ final class SeriesCatalog {
           return Page.ABSENT;
         }
         int otherCount = index.countSeries(otherList, seriesCount);
-        if (column == null || otherCount < count) {
+        if (otherCount < count) {
           column = index;
           list = otherList;
           count = otherCount;
         }
       }
     }
-    for (int position = 0; column != null && position < count; position++) {
-      int seriesIndex = column.getSeriesIndex(list, position);
+    for (int position = 0; position < count; position++) {
+      int seriesIndex = column == null ? position : column.getSeriesIndex(list, position);
       int matchCount = 0;
       while (matchCount < dimensions.length
           && values[dimensions[matchCount]].equals(getValue(dimensions[matchCount], seriesIndex))) {

@@ -93,6 +93,17 @@ public final class SeriesFilter {
         : null;
   }
 
+  /** {@code seriesValues} has the value of each series dimension, by dimension index. */
+  boolean matchesSeries(TableLayout layout, DimensionValue[] seriesValues) {
+    for (int dimension : layout.seriesDimensions()) {
+      DimensionFilter condition = filters[dimension];
+      if (condition != null && !condition.matches(seriesValues[dimension])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns whether there are dimensions besides the indexed one, and each has one value. */
   boolean fixesOtherDimensions(TableLayout layout) {
     for (int dimension : layout.seriesDimensions()) {

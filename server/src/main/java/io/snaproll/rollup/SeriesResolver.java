@@ -37,19 +37,4 @@ interface SeriesResolver {
       return matches.length > 0 ? seriesId : ABSENT;
     }
   }
-
-  /** The series ids are unified indexes, which are cached for the shard's recurring leaders. */
-  record OfLayers(LayeredReader reader, SeriesFilter filter) implements SeriesResolver {
-    @Override
-    public void identifySeries(int part, int[] series, int count) {
-      for (int i = 0; i < count; i++) {
-        series[i] = unifyIndex(reader, part, series[i]);
-      }
-    }
-
-    @Override
-    public int resolveSeries(int seriesId, IntPredicate isComplete) {
-      return reader.registerIfMatching(seriesId, filter) ? seriesId : ABSENT;
-    }
-  }
 }

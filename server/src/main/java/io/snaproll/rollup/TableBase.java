@@ -166,7 +166,7 @@ final class TableBase {
         break;
       }
     }
-    if (cacheLength <= MAX_CACHED_SERIES_COUNT) {
+    if (cacheLength <= MAX_CACHED_SERIES_COUNT || layer == layers.size()) {
       int[] cache = caches.get(layer);
       if (seriesIndex >= cache.length) {
         cache = Arrays.copyOf(cache, cacheLength);

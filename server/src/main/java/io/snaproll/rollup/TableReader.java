@@ -136,7 +136,7 @@ public abstract sealed class TableReader permits HeapReader, LayeredReader {
   public abstract boolean hasOneTermPerCell();
 
   /** Runs {@link CellScanner#scan} on {@code series}, which are distinct. */
-  public final void scan(int[] series, boolean byTime, CellConsumer consumer) {
+  public void scan(int[] series, boolean byTime, CellConsumer consumer) {
     long[] buffer = new long[CellScanner.computeBufferLength(layout().accumulatorCount(), byTime)];
     CellScanner.scan(
         new SeriesSelection[] {new SeriesSelection(this, series)}, byTime, buffer, consumer);

@@ -2,6 +2,7 @@ package io.snaproll.rollup.segment;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,7 +95,13 @@ public final class RangeTerms implements RankedTerms {
         consumer);
   }
 
-  private boolean hasLeaders() {
+  /** Returns {@link #findFloor} by slot mask, without a reference to the segment. It has leaders. */
+  public IntToLongFunction getFloors() {
+    long[] floors = getSummary().floors();
+    return slotMask -> PageSummary.computeBound(floors, slotMask);
+  }
+
+  public boolean hasLeaders() {
     return toBlock - fromBlock > MAX_BLOCK_COUNT_WITHOUT_LEADERS;
   }
 

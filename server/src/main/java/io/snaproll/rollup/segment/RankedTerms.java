@@ -26,7 +26,7 @@ public interface RankedTerms {
     return 0;
   }
 
-  /** Passes each leader whose term is above {@code cutoff}, which is at least 0, once. */
+  /** Passes each leader whose term is above {@code cutoff}, once. */
   void passLeaders(long cutoff, SegmentPage.TotalConsumer consumer);
 
   /** Passes each series whose term is above {@code cutoff}, once. */

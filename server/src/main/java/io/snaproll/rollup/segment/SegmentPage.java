@@ -256,7 +256,7 @@ public final class SegmentPage {
       TotalConsumer consumer) {
     long[] entries = new long[DIRECTORY_ENTRY_LENGTH * leaders.length];
     int length = 0;
-    for (int i = 0; i < leaders.length && RoundedBounds.getLeaderBound(leaders[i]) > cutoff; i++) {
+    for (int i = 0; i < leaders.length && RoundedBounds.getLeaderBound(leaders[i]) > Math.max(0, cutoff); i++) {
       long offset = getDirectoryOffset(RoundedBounds.getLeaderIndex(leaders[i]));
       entries[length++] = offset;
       entries[length++] = offset + Long.BYTES;
