@@ -4,9 +4,9 @@ import static io.snaproll.rollup.segment.SegmentTable.ABSENT;
 
 import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.segment.SegmentTable;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
 import java.util.ArrayList;
@@ -29,7 +29,10 @@ final class KeyResolver implements SeriesResolver {
   private final RankingContext context;
   private final List<SegmentTable> layers;
   private final List<Series> seriesById = new ArrayList<>();
-  private final Object2IntMap<byte[]> idsByKey = new Object2IntOpenCustomHashMap<>(48, ByteArrays.HASH_STRATEGY);
+
+  @SuppressWarnings("UndefinedEquals") // The strategy compares the contents.
+  private final Object2IntMap<byte[]> idsByKey =
+      new Object2IntOpenCustomHashMap<>(48, ByteArrays.HASH_STRATEGY);
 
   /** By the part in the high half and the series index in the low half. */
   private final Long2IntMap idsByIndex = new Long2IntOpenHashMap(96);
@@ -76,7 +79,9 @@ final class KeyResolver implements SeriesResolver {
     return registerSeries(series, values, isComplete).unifiedIndex();
   }
 
-  /** Like {@link #resolveSeries}, whatever the filter, if no series of the overlay was identified. */
+  /**
+   * Like {@link #resolveSeries}, whatever the filter, if no series of the overlay was identified.
+   */
   LayeredReader.ResolvedSeries resolveInBase(int seriesId, IntPredicate isComplete) {
     Series series = seriesById.get(seriesId);
     return registerSeries(series, StoredKeys.decodeKey(reader.layout(), series.key), isComplete);
@@ -111,7 +116,7 @@ final class KeyResolver implements SeriesResolver {
 
   private byte[][] readKeys(int part, int[] series) {
     if (part < layers.size()) {
-      return layers.get(part).getKeys(series, series.length);
+      return layers.get(part).getKeys(series, reader.getPrefetcher());
     }
     TableLayout layout = reader.layout();
     int width = layout.view().storedDimensions().size();
@@ -120,7 +125,8 @@ final class KeyResolver implements SeriesResolver {
       reader.overlay().copyValues(dimension, series, values, dimension, width);
     }
     byte[][] keys = new byte[series.length][];
-    Arrays.setAll(keys, i -> StoredKeys.encodeKey(layout, dimension -> values[i * width + dimension]));
+    Arrays.setAll(
+        keys, i -> StoredKeys.encodeKey(layout, dimension -> values[i * width + dimension]));
     return keys;
   }
 

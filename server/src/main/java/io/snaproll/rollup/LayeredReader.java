@@ -54,7 +54,8 @@ final class LayeredReader extends TableReader {
   private final Int2ObjectMap<ResolvedSeries> resolvedSeries = new Int2ObjectOpenHashMap<>(4);
 
   private @Nullable LinePrefetcher prefetcher;
-  /** By unified index, the terms of the base's total of some series, which a ranking had at hand. */
+
+  /** By unified index, the terms of the base's total of some series, as a ranking has read them. */
   private final Int2ObjectMap<List<long[]>> baseTermsBySeries = new Int2ObjectOpenHashMap<>(4);
 
   private @Nullable List<LayeredSlice> slices;
@@ -295,10 +296,17 @@ final class LayeredReader extends TableReader {
     }
   }
 
-  /** Like {@link #addResolvedSeries}. With {@code baseTerms}, a scan of its total reads no segment. */
+  /**
+   * Like {@link #addResolvedSeries}. With {@code baseTerms}, a scan of its total reads no segment.
+   */
   void addRankedSeries(
-      int unifiedIndex, byte[] key, DimensionValue[] values, int overlayIndex, @Nullable List<long[]> baseTerms) {
-    addResolvedSeries(new ResolvedSeries(unifiedIndex, key, values, IntArrays.EMPTY_ARRAY), overlayIndex);
+      int unifiedIndex,
+      byte[] key,
+      DimensionValue[] values,
+      int overlayIndex,
+      @Nullable List<long[]> baseTerms) {
+    addResolvedSeries(
+        new ResolvedSeries(unifiedIndex, key, values, IntArrays.EMPTY_ARRAY), overlayIndex);
     if (baseTerms != null) {
       baseTermsBySeries.put(unifiedIndex, baseTerms);
     }

@@ -133,14 +133,7 @@ final class LayeredTotals {
     }
     for (LayeredSlice slice : slices) {
       for (LayeredSlice.Part part : slice.parts()) {
-        part.page()
-            .sumBlocks(
-                0,
-                part.page().blockCount(),
-                slice.slotMask(),
-                accumulatorIndex,
-                PageTerms.ALL_UNITS,
-                Long.MIN_VALUE,
+        new PageTerms(part.page(), slice.slotMask(), accumulatorIndex, PageTerms.ALL_UNITS, reader.getPrefetcher()).scanTerms(PageTerms.NO_CUTOFF,
                 (index, term) -> addTerm(base.unifyIndex(part.layer(), index), term));
       }
     }

@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A copy on the heap of some {@link Blocks} of one shard value in one page of a {@link TableBase},
- * each summed over all layers. Its <em>members</em> are the leaders of the layers in which the value
- * has many blocks, and all series of the other layers. A ranking that finds its rows among them
- * reads no segment, so its cost does not depend on the number of layers. Immutable.
+ * each summed over all layers. Its <em>members</em> are the leaders of the layers in which the
+ * value has many blocks, and all series of the other layers. A ranking that finds its rows among
+ * them reads no segment, so its cost does not depend on the number of layers. Immutable.
  */
 final class MergedLeaders {
   private static final int OBJECT_BYTES = 384;
@@ -44,7 +44,8 @@ final class MergedLeaders {
   private int slabLength;
   private boolean hasOversizedCell;
 
-  private MergedLeaders(int width, int[] unifiedIndexes, byte[][] keys, List<RangeTerms> summarized) {
+  private MergedLeaders(
+      int width, int[] unifiedIndexes, byte[][] keys, List<RangeTerms> summarized) {
     this.width = width;
     this.unifiedIndexes = unifiedIndexes;
     this.keys = keys;
@@ -55,12 +56,18 @@ final class MergedLeaders {
 
   /** Returns null if the budget does not suffice, or a sum is too large for a block. */
   static @Nullable MergedLeaders tryBuild(
-      LayeredReader queryReader, RankingContext context, long startTime, DimensionValue shardValue) {
+      LayeredReader queryReader,
+      RankingContext context,
+      long startTime,
+      DimensionValue shardValue) {
     long lastTime =
-        LongMath.saturatedAdd(startTime, (Blocks.SLOT_COUNT - 1) * queryReader.layout().bucketWidth());
+        LongMath.saturatedAdd(
+            startTime, (Blocks.SLOT_COUNT - 1) * queryReader.layout().bucketWidth());
     LayeredReader reader =
         new LayeredReader(
-            queryReader.base(), queryReader.overlay(), TimeRanges.createInterval(startTime, lastTime));
+            queryReader.base(),
+            queryReader.overlay(),
+            TimeRanges.createInterval(startTime, lastTime));
     List<LayeredSlice> slices = reader.getSlices(false);
     if (slices.size() != 1 || !reader.getSlices(true).isEmpty()) {
       return null;
@@ -68,8 +75,10 @@ final class MergedLeaders {
     KeyResolver resolver = new KeyResolver(reader, context);
     List<RangeTerms> summarized = new ArrayList<>();
     BitSet summarizedLayers = new BitSet();
-    for (LayeredSlice.Part part : slices.getFirst().parts()) {
-      RangeTerms terms = RankedSources.openRange(reader, context, slices.getFirst(), part, shardValue);
+    RangeTerms[] ranges = RankedSources.openRanges(reader, context, slices.getFirst(), shardValue);
+    for (int i = 0; i < ranges.length; i++) {
+      LayeredSlice.Part part = slices.getFirst().parts().get(i);
+      RangeTerms terms = ranges[i];
       if (!context.tryChargeBlocks(terms.estimateSummaryCost())) {
         return null;
       }
@@ -86,14 +95,19 @@ final class MergedLeaders {
     if (!context.tryChargeSeries(resolver.countSeries() * slices.getFirst().parts().size())) {
       return null;
     }
-    LayeredReader.ResolvedSeries[] members = new LayeredReader.ResolvedSeries[resolver.countSeries()];
+    LayeredReader.ResolvedSeries[] members =
+        new LayeredReader.ResolvedSeries[resolver.countSeries()];
     Arrays.setAll(members, id -> resolver.resolveInBase(id, layer -> !summarizedLayers.get(layer)));
     Arrays.sort(members, (left, right) -> left.unifiedIndex() - right.unifiedIndex());
-    int[] series = Arrays.stream(members).mapToInt(LayeredReader.ResolvedSeries::unifiedIndex).toArray();
-    byte[][] keys = Arrays.stream(members).map(LayeredReader.ResolvedSeries::key).toArray(byte[][]::new);
-    MergedLeaders result = new MergedLeaders(reader.layout().accumulatorCount(), series, keys, summarized);
+    int[] series =
+        Arrays.stream(members).mapToInt(LayeredReader.ResolvedSeries::unifiedIndex).toArray();
+    byte[][] keys =
+        Arrays.stream(members).map(LayeredReader.ResolvedSeries::key).toArray(byte[][]::new);
+    MergedLeaders result =
+        new MergedLeaders(reader.layout().accumulatorCount(), series, keys, summarized);
     // The members have no overlay index in this reader, so the scan passes the base alone.
-    reader.scan(series, true, (member, _, slotMask, cells, _) -> result.setBlock(member, slotMask, cells));
+    reader.scan(
+        series, true, (member, _, slotMask, cells, _) -> result.setBlock(member, slotMask, cells));
     result.slab = IntArrays.trim(result.slab, result.slabLength);
     return result.hasOversizedCell ? null : result;
   }
@@ -139,7 +153,8 @@ final class MergedLeaders {
     long total = 0;
     for (long slots = Integer.toUnsignedLong(slotMask); slots != 0; ) {
       int toSlot = Long.numberOfTrailingZeros(slots + Long.lowestOneBit(slots));
-      int fromRow = countRowsBefore(Blocks.getSlotMask(location), Long.numberOfTrailingZeros(slots));
+      int fromRow =
+          countRowsBefore(Blocks.getSlotMask(location), Long.numberOfTrailingZeros(slots));
       int toRow = countRowsBefore(Blocks.getSlotMask(location), toSlot);
       total += Blocks.sumAccumulator(slab, location, width, fromRow, toRow, accumulatorIndex);
       slots &= -1L << toSlot;
@@ -150,7 +165,10 @@ final class MergedLeaders {
   int estimateSizeBytes() {
     long keyBytes = Arrays.stream(keys).mapToLong(key -> MEMBER_BYTES + key.length).sum();
     return Math.clamp(
-        OBJECT_BYTES + keyBytes + (long) floors.length * FLOOR_BYTES + (long) slab.length * Integer.BYTES,
+        OBJECT_BYTES
+            + keyBytes
+            + (long) floors.length * FLOOR_BYTES
+            + (long) slab.length * Integer.BYTES,
         0,
         Integer.MAX_VALUE);
   }
@@ -162,7 +180,8 @@ final class MergedLeaders {
       hasOversizedCell |= Math.abs(cell) >>> Blocks.CELL_BITS != 0;
     }
     Blocks.accumulateCells(totals, count, width);
-    locations[member] = Blocks.createLocation(slotMask, Blocks.needsWideBlock(totals, count), slabLength);
+    locations[member] =
+        Blocks.createLocation(slotMask, Blocks.needsWideBlock(totals, count), slabLength);
     slabLength = Blocks.getSlabIndex(locations[member], count);
     slab = IntArrays.grow(slab, slabLength);
     Blocks.setTotals(slab, locations[member], 0, totals, count);

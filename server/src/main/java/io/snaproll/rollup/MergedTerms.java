@@ -26,7 +26,11 @@ final class MergedTerms implements RankedTerms {
   private final long floor;
 
   MergedTerms(
-      LayeredReader reader, RankingContext context, LayeredSlice slice, DimensionValue shardValue, MergedLeaders leaders) {
+      LayeredReader reader,
+      RankingContext context,
+      LayeredSlice slice,
+      DimensionValue shardValue,
+      MergedLeaders leaders) {
     this.reader = reader;
     this.context = context;
     this.slice = slice;
@@ -85,8 +89,10 @@ final class MergedTerms implements RankedTerms {
     long share = cutoff < 0 ? cutoff : cutoff / slice.parts().size();
     long unlistedBound = 0;
     Int2LongMap margins = new Int2LongOpenHashMap();
-    for (LayeredSlice.Part part : slice.parts()) {
-      RangeTerms layerTerms = RankedSources.openRange(reader, context, slice, part, shardValue);
+    RangeTerms[] ranges = RankedSources.openRanges(reader, context, slice, shardValue);
+    for (int i = 0; i < ranges.length; i++) {
+      LayeredSlice.Part part = slice.parts().get(i);
+      RangeTerms layerTerms = ranges[i];
       if (layerTerms.hasLeaders()) {
         unlistedBound += Math.max(0, share);
         layerTerms.scanTerms(

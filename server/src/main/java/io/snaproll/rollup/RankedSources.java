@@ -43,8 +43,8 @@ final class RankedSources {
     if (reader instanceof LayeredReader layered) {
       layerCount = layered.base().layers().size();
       isMerged = shardValue != null && tryAddMergedLayers(layered, shardValue);
-      for (int layer = 0; layer < layerCount && !isMerged; layer++) {
-        addLayer(layered, layered.base().layers().get(layer), layer);
+      if (!isMerged) {
+        addLayers(layered);
       }
     }
     addHeap(reader.getHeapReader(), layerCount);
@@ -97,13 +97,31 @@ final class RankedSources {
     };
   }
 
-  /** Returns the terms of a shard value in one page of one layer. */
-  static RangeTerms openRange(
-      LayeredReader reader, RankingContext context, LayeredSlice slice, LayeredSlice.Part part, DimensionValue shardValue) {
-    SegmentTable table = reader.base().layers().get(part.layer());
-    int[] range = table.findPrefixRange(StoredKeys.encodePrefix(shardValue));
-    PageTerms terms = new PageTerms(part.page(), slice.slotMask(), context.accumulatorIndex, context.unitTag);
-    return new RangeTerms(table, terms, range[0], range[1]);
+  /** Returns the terms of a shard value in each part of {@code slice}. */
+  static RangeTerms[] openRanges(
+      LayeredReader reader, RankingContext context, LayeredSlice slice, DimensionValue shardValue) {
+    return openRanges(reader, context, slice, findSeriesRanges(reader, shardValue));
+  }
+
+  private static RangeTerms[] openRanges(
+      LayeredReader reader, RankingContext context, LayeredSlice slice, int[][] seriesRanges) {
+    RangeTerms[] terms = new RangeTerms[slice.parts().size()];
+    for (int i = 0; i < terms.length; i++) {
+      LayeredSlice.Part part = slice.parts().get(i);
+      int[] range = seriesRanges[part.layer()];
+      terms[i] =
+          new RangeTerms(reader.base().layers().get(part.layer()), openPage(reader, context, slice, part), range[0], range[1]);
+    }
+    return terms;
+  }
+
+  private static int[][] findSeriesRanges(LayeredReader reader, DimensionValue shardValue) {
+    return SegmentTable.findPrefixRanges(
+        reader.base().layers(), StoredKeys.encodePrefix(shardValue), reader.getPrefetcher());
+  }
+
+  private static PageTerms openPage(LayeredReader reader, RankingContext context, LayeredSlice slice, LayeredSlice.Part part) {
+    return new PageTerms(part.page(), slice.slotMask(), context.accumulatorIndex, context.unitTag, reader.getPrefetcher());
   }
 
   /** Adds one source for each page of the base, if all have {@link MergedLeaders}. */
@@ -111,7 +129,8 @@ final class RankedSources {
     List<LayeredSlice> slices = layered.getSlices(false);
     List<MergedTerms> merged = new ArrayList<>(slices.size());
     for (LayeredSlice slice : slices) {
-      MergedLeaders leaders = MergedLeadersCache.findLeaders(layered, context, slice.startTime(), value);
+      MergedLeaders leaders =
+          MergedLeadersCache.findLeaders(layered, context, slice.startTime(), value);
       if (leaders != null && context.tryChargeBlocks(leaders.countMembers())) {
         merged.add(new MergedTerms(layered, context, slice, value, leaders));
       }
@@ -125,23 +144,13 @@ final class RankedSources {
     return true;
   }
 
-  private void addLayer(LayeredReader layered, SegmentTable table, int layer) {
-    int[] range = null;
+  private void addLayers(LayeredReader layered) {
+    int[][] seriesRanges = shardValue == null ? null : findSeriesRanges(layered, shardValue);
     for (LayeredSlice slice : layered.getSlices(false)) {
-      for (LayeredSlice.Part part : slice.parts()) {
-        if (part.layer() != layer) {
-          continue;
-        }
-        PageTerms terms =
-            new PageTerms(part.page(), slice.slotMask(), context.accumulatorIndex, context.unitTag);
-        if (shardValue == null) {
-          addSource(terms, layer);
-          continue;
-        }
-        range = range != null ? range : table.findPrefixRange(StoredKeys.encodePrefix(shardValue));
-        if (range[0] < range[1]) {
-          addSource(new RangeTerms(table, terms, range[0], range[1]), layer);
-        }
+      RangeTerms[] ranges = seriesRanges == null ? null : openRanges(layered, context, slice, seriesRanges);
+      for (int i = 0; i < slice.parts().size(); i++) {
+        LayeredSlice.Part part = slice.parts().get(i);
+        addSource(ranges == null ? openPage(layered, context, slice, part) : ranges[i], part.layer());
       }
     }
   }

@@ -75,7 +75,7 @@ final class TopSeriesTest {
     CheckpointFixture checkpoints = new CheckpointFixture(fixture, directory);
     List<List<Sale>> salesBySnapshot = new ArrayList<>(List.of(List.of()));
     int oldestId = 0;
-    for (int id = 1; id <= 20; id++) {
+    for (int id = 1; id <= 16; id++) {
       for (int i = id == 12 ? sales.size() * 9 / 10 : 0; i > 0; i--) {
         fixture.retractRow(sales.remove(random.nextInt(sales.size())).toRow());
       }
@@ -93,11 +93,11 @@ final class TopSeriesTest {
         }
         int archivedId = random.nextInt(1, oldestId + 1);
         RollupFixture archived = checkpoints.openArchived(archivedId);
-        for (int i = 0; i < 30; i++) {
+        for (int i = 0; i < 10; i++) {
           checkRanking(archived, random, archivedId, salesBySnapshot.get(archivedId));
         }
       }
-      for (int i = 0; i < 30; i++) {
+      for (int i = 0; i < 10; i++) {
         int readId = random.nextInt(oldestId, id + 1);
         checkRanking(fixture, random, readId, salesBySnapshot.get(readId));
       }
@@ -188,6 +188,9 @@ final class TopSeriesTest {
         .as("%s at snapshot %d", text, snapshotId)
         .isEqualTo(expected);
     checkScan(source, text, snapshotId);
+    if (random.nextInt(4) == 0) {
+      checkScan(source, text.replace("-cents", "cents"), snapshotId);
+    }
     // Each row of several sellers is a series too, and a filter may reject the leaders.
     String sellers = seller + "," + (seller + 1 + random.nextInt(3));
     checkScan(

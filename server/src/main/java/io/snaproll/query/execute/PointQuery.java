@@ -87,7 +87,8 @@ public final class PointQuery {
     }
     PartialResult ranked =
         hasOneShardValue && values.length == 1
-            ? QueryExecutor.tryRankShardValue(query, filter, sources[0], snapshotId)
+            ? QueryExecutor.tryRankShardValue(
+                query, filter, sources[0], snapshotId, QueryExecutor.MAX_CHEAP_RANKING_COST)
             : null;
     if (ranked != null) {
       return new PointQuery(query, filter, values, new SeriesSelection[0], ranked, true);

@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,7 @@ final class QueryExecutor {
   private static final int MAX_CHEAP_RANKING_BUCKET_COUNT = 128;
 
   /** In the unit of {@link RankingContext}; about a millisecond. */
-  private static final int MAX_CHEAP_RANKING_COST = 32_768;
+  static final int MAX_CHEAP_RANKING_COST = 32_768;
 
   /** Passes series of one reader, at most {@link #SERIES_BATCH_SIZE} at a time. */
   private interface SeriesSource {
@@ -214,27 +215,30 @@ final class QueryExecutor {
         return null;
       }
     }
-    return tryRankCheaply(query, filter, readers);
+    return tryRankCheaply(query, filter, readers, MAX_CHEAP_RANKING_COST);
   }
 
-  /** Like {@link #tryRankCheaply}, for any query whose {@code filter} lists one shard value. */
+  /**
+   * Returns the rows of a query whose {@code filter} lists one shard value, or null unless it is a
+   * ranking within {@code maxCost}.
+   */
   static @Nullable PartialResult tryRankShardValue(
-      Query query, SeriesFilter filter, Shard shard, long snapshotId) {
+      Query query, SeriesFilter filter, Shard shard, long snapshotId, long maxCost) {
     if (!isShortRanking(query)) {
       return null;
     }
     TableReader[] readers = TableReader.openAll(List.of(shard), filter, snapshotId);
     return SeriesRanking.supportsShardValues(readers, filter) && !readers[0].hasFailedRows()
-        ? tryRankCheaply(query, filter, readers)
+        ? tryRankCheaply(query, filter, readers, maxCost)
         : null;
   }
 
   private static @Nullable PartialResult tryRankCheaply(
-      Query query, SeriesFilter filter, TableReader[] readers) {
+      Query query, SeriesFilter filter, TableReader[] readers, long maxCost) {
     RowOrder.Key measure = requireNonNull(findBoundedMeasure(query));
     QueryExecutor executor =
         new QueryExecutor(query, filter, new Rows(query, WorkLimits.NONE), WorkLimits.NONE);
-    return executor.tryRankByBounds(readers, measure, MAX_CHEAP_RANKING_COST)
+    return executor.tryRankByBounds(readers, measure, maxCost)
         ? new PartialResult(executor.rows)
         : null;
   }
@@ -314,7 +318,8 @@ final class QueryExecutor {
   /** Reads the first rows by a measure, where each row is a series. */
   private void rankSeries(TableReader[] readers, RowOrder.Key measure) {
     try {
-      if (measure.descending() && tryRankByBounds(readers, measure, Long.MAX_VALUE)) {
+      if ((measure.descending() || SeriesRanking.supportsShardValues(readers, filter))
+          && tryRankByBounds(readers, measure, Long.MAX_VALUE)) {
         return;
       }
     } catch (RequestException e) {
@@ -342,10 +347,10 @@ final class QueryExecutor {
   }
 
   /**
-   * Adds the first rows by a descending measure, or returns false instead of exceeding {@code
-   * maxCost}. The leaders of the rankings with the highest bounds set the cutoff; the other series
-   * of a ranking are read only if their bound reaches it. The first pass over the leaders guesses a
-   * threshold from the rankings' bounds, and the second is needed only if that was too high.
+   * Adds the first rows by a measure, or returns false instead of exceeding {@code maxCost}. The
+   * leaders of the rankings with the highest bounds set the cutoff; the other series of a ranking
+   * are read only if their bound reaches it. The first pass over the leaders guesses a threshold
+   * from the rankings' bounds, and the second is needed only if that was too high.
    */
   private boolean tryRankByBounds(TableReader[] readers, RowOrder.Key measure, long maxCost) {
     if (readers.length == 0) {
@@ -354,27 +359,29 @@ final class QueryExecutor {
     RankingContext context =
         new RankingContext(readers[0], filter, measure.column().index(), maxCost);
     SeriesRanking[] rankings = SeriesRanking.createAll(readers, context);
+    // An ascending order has no bounds, but still reads only the series with cells in its range.
+    LongSupplier thresholds = () -> measure.descending() ? getThreshold(measure) : Long.MIN_VALUE;
     long guess =
-        query.limit() < rankings.length
+        measure.descending() && query.limit() < rankings.length
             ? rankings[(int) query.limit()].findMaxBound() / 2
             : Long.MIN_VALUE;
     for (long minThreshold : new long[] {guess, Long.MIN_VALUE}) {
       for (SeriesRanking ranking : rankings) {
-        if (ranking.tryListLeaders(Math.max(minThreshold, getThreshold(measure)))) {
+        if (ranking.tryListLeaders(Math.max(minThreshold, thresholds.getAsLong()))) {
           addRankedRows(
               ranking,
               () ->
                   ranking.takeLeaders(
-                      Math.max(minThreshold, getThreshold(measure)), query.limit()));
+                      Math.max(minThreshold, thresholds.getAsLong()), query.limit()));
         }
       }
     }
     SeriesPruner pruner = null;
     for (SeriesRanking ranking : rankings) {
-      long threshold = getThreshold(measure);
+      long threshold = thresholds.getAsLong();
       TableReader reader = ranking.reader();
       if (ranking.tryListCandidates(threshold)) {
-        addRankedRows(ranking, () -> ranking.takeCandidates(getThreshold(measure), query.limit()));
+        addRankedRows(ranking, () -> ranking.takeCandidates(thresholds.getAsLong(), query.limit()));
       } else if (context.tryChargeSeries(reader.estimateSeriesCount())) {
         SeriesPruner search = pruner == null ? createPruner(measure) : pruner;
         pruner = search;

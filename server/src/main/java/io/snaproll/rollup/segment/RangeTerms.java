@@ -41,8 +41,8 @@ public final class RangeTerms implements RankedTerms {
     this.table = table;
     this.pageTerms = pageTerms;
     page = pageTerms.page();
-    fromBlock = page.findFirstBlock(fromSeries);
-    toBlock = page.findFirstBlock(toSeries);
+    fromBlock = fromSeries < toSeries ? page.findFirstBlock(fromSeries) : 0;
+    toBlock = fromSeries < toSeries ? page.findFirstBlock(toSeries) : 0;
   }
 
   @Override
@@ -74,28 +74,18 @@ public final class RangeTerms implements RankedTerms {
   @Override
   public void passLeaders(long cutoff, SegmentPage.TotalConsumer consumer) {
     if (hasLeaders()) {
-      page.sumLeaders(
-          getSummary().leaders(),
-          pageTerms.slotMask(),
-          pageTerms.accumulatorIndex(),
-          cutoff,
-          consumer);
+      pageTerms.sumLeaders(getSummary().leaders(), cutoff, consumer);
     }
   }
 
   @Override
   public void scanTerms(long cutoff, SegmentPage.TotalConsumer consumer) {
-    page.sumBlocks(
-        fromBlock,
-        toBlock,
-        pageTerms.slotMask(),
-        pageTerms.accumulatorIndex(),
-        pageTerms.unitTag(),
-        cutoff,
-        consumer);
+    pageTerms.sumBlocks(fromBlock, toBlock, cutoff, consumer);
   }
 
-  /** Returns {@link #findFloor} by slot mask, without a reference to the segment. It has leaders. */
+  /**
+   * Returns {@link #findFloor} by slot mask, without a reference to the segment. It has leaders.
+   */
   public IntToLongFunction getFloors() {
     long[] floors = getSummary().floors();
     return slotMask -> PageSummary.computeBound(floors, slotMask);
@@ -120,7 +110,7 @@ public final class RangeTerms implements RankedTerms {
     PageSummary.Builder builder = new PageSummary.Builder(pageTerms.accumulatorIndex(), true);
     Block block = new Block(page.width());
     for (int blockIndex = fromBlock; blockIndex < toBlock; blockIndex++) {
-      if (page.hasUnitTag(blockIndex, pageTerms.unitTag())) {
+      if (pageTerms.matchesUnit(page.getLocation(blockIndex))) {
         block.clear();
         page.addCells(blockIndex, SegmentPage.ALL_SLOTS, block);
         builder.addBlock(blockIndex, block);

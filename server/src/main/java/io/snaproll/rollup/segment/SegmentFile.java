@@ -36,7 +36,6 @@ final class SegmentFile {
   private static final int EXTENT_LINE_COUNT = 1024;
   private static final int EXTENT_CONTENT_BYTES = EXTENT_LINE_COUNT * CONTENT_BYTES;
   private static final int MAX_FETCHED_EXTENT_COUNT = 32;
-  private static final long PREFETCH_SENTINEL = 0x1000_0000_0000_0001L;
   private static final ValueLayout.OfLong WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
 
@@ -98,33 +97,6 @@ final class SegmentFile {
       forgetExtents();
     }
     throw reportMissing(line);
-  }
-
-  /**
-   * Replaces the first {@code count} of {@code offsets}, which are multiples of 8, by their words. A
-   * short loop loads the lines first, so that their cache misses overlap.
-   */
-  void gatherLongs(long[] offsets, int count) {
-    for (int i = 0; i < count; i++) {
-      checkResident(offsets[i] / CONTENT_BYTES, offsets[i] / CONTENT_BYTES);
-    }
-    long firstOffset = count == 0 ? 0 : offsets[0];
-    try {
-      long bits = 0;
-      for (int i = 0; i < count; i++) {
-        bits |= getWord(offsets[i] / CONTENT_BYTES, 0);
-      }
-      if (bits == PREFETCH_SENTINEL) {
-        Thread.onSpinWait(); // The branch keeps the compiler from removing the loads.
-      }
-      // A line that has faulted fails its checksum here, which delivers the error.
-      for (int i = 0; i < count; i++) {
-        offsets[i] = getLong(offsets[i]);
-      }
-    } catch (InternalError e) {
-      forgetExtents();
-      throw reportMissing(firstOffset / CONTENT_BYTES);
-    }
   }
 
   /** Copies {@code count} words from {@code offset}, a multiple of 8, to {@code words}. */

@@ -4,7 +4,6 @@ import static io.snaproll.rollup.segment.Block.SLOT_COUNT;
 
 import io.snaproll.common.ByteReader;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -31,7 +30,6 @@ public final class SegmentPage {
   private static final int UNIT_TAG_SHIFT = Long.SIZE - Character.SIZE;
 
   private static final int MAX_INTERPOLATION_COUNT = 6;
-  private static final int DIRECTORY_BATCH_SIZE = 224;
 
   @FunctionalInterface
   public interface TotalConsumer {
@@ -153,28 +151,6 @@ public final class SegmentPage {
     }
   }
 
-  /**
-   * Passes the totals of one accumulator over {@code selectedSlots} that exceed {@code cutoff}, of
-   * the blocks from {@code fromBlock} up to {@code toBlock} that have a {@code unitTag} as in
-   * {@link PageTerms}. It may omit a block without a selected cell.
-   */
-  public void sumBlocks(
-      int fromBlock,
-      int toBlock,
-      int selectedSlots,
-      int accumulatorIndex,
-      int unitTag,
-      long cutoff,
-      TotalConsumer consumer) {
-    long[] entries =
-        new long[DIRECTORY_ENTRY_LENGTH * Math.min(toBlock - fromBlock, DIRECTORY_BATCH_SIZE)];
-    for (int first = fromBlock; first < toBlock; first += DIRECTORY_BATCH_SIZE) {
-      int length = DIRECTORY_ENTRY_LENGTH * Math.min(toBlock - first, DIRECTORY_BATCH_SIZE);
-      file.copyWords(getDirectoryOffset(first), entries, length);
-      sumEntries(entries, length, selectedSlots, accumulatorIndex, unitTag, cutoff, consumer);
-    }
-  }
-
   public void visitCells(int accumulatorIndex, CellVisitor visitor) {
     Block block = new Block(width);
     for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
@@ -243,75 +219,16 @@ public final class SegmentPage {
     return low;
   }
 
-  boolean hasUnitTag(int blockIndex, int unitTag) {
-    return matchesUnitTag(getLocation(blockIndex), unitTag);
+  /** Copies the directory entries of {@code count} blocks, each a series with its slot mask, and a location. */
+  void copyEntries(int firstBlock, int count, long[] entries) {
+    file.copyWords(getDirectoryOffset(firstBlock), entries, DIRECTORY_ENTRY_LENGTH * count);
   }
 
-  /** Like {@link #sumBlocks}, for the {@code leaders} of a {@link PageSummary}. */
-  void sumLeaders(
-      long[] leaders,
-      int selectedSlots,
-      int accumulatorIndex,
-      long cutoff,
-      TotalConsumer consumer) {
-    long[] entries = new long[DIRECTORY_ENTRY_LENGTH * leaders.length];
-    int length = 0;
-    for (int i = 0; i < leaders.length && RoundedBounds.getLeaderBound(leaders[i]) > Math.max(0, cutoff); i++) {
-      long offset = getDirectoryOffset(RoundedBounds.getLeaderIndex(leaders[i]));
-      entries[length++] = offset;
-      entries[length++] = offset + Long.BYTES;
-    }
-    file.gatherLongs(entries, length);
-    sumEntries(entries, length, selectedSlots, accumulatorIndex, PageTerms.ALL_UNITS, cutoff, consumer);
+  static int getUnitTag(long location) {
+    return (int) (location >>> UNIT_TAG_SHIFT);
   }
 
-  /** Like {@link #sumBlocks}, for directory entries. The cache misses of their rows overlap. */
-  private void sumEntries(
-      long[] entries, int length, int selectedSlots, int accumulatorIndex, int unitTag, long cutoff, TotalConsumer consumer) {
-    int fromSlot = Integer.numberOfTrailingZeros(selectedSlots);
-    int toSlot = fromSlot + Integer.bitCount(selectedSlots);
-    boolean isOneDifference = age == 0 && toSlot == SLOT_COUNT - Integer.numberOfLeadingZeros(selectedSlots);
-    // For each kept entry, the offsets of its last selected total and of the one before the first.
-    long[] offsets = new long[length];
-    int end = 0;
-    for (int i = 0; i < length; i += DIRECTORY_ENTRY_LENGTH) {
-      int slotMask = (int) (entries[i] >>> Integer.SIZE);
-      long location = entries[i + 1];
-      if (!matchesUnitTag(location, unitTag) || (age == 0 && (slotMask & selectedSlots) == 0)) {
-        continue;
-      }
-      if (isOneDifference) {
-        int lastRow = countRowsBefore(slotMask, toSlot) - 1;
-        int fromRow = countRowsBefore(slotMask, fromSlot);
-        offsets[end] = getTotalOffset(location, lastRow, accumulatorIndex);
-        offsets[end + 1] = getTotalOffset(location, fromRow == 0 ? lastRow : fromRow - 1, accumulatorIndex);
-        entries[end++] = entries[i];
-        entries[end++] = location;
-      } else {
-        long total = sumBlock(location, slotMask, selectedSlots, accumulatorIndex);
-        if (total > cutoff) {
-          consumer.accept((int) entries[i], total);
-        }
-      }
-    }
-    long[] words = new long[end];
-    Arrays.setAll(words, i -> offsets[i] & -Long.BYTES);
-    file.gatherLongs(words, end);
-    for (int i = 0; i < end; i += DIRECTORY_ENTRY_LENGTH) {
-      long location = entries[i + 1];
-      long total = extractTotal(location, offsets[i], words[i]);
-      total -= offsets[i + 1] == offsets[i] ? 0 : extractTotal(location, offsets[i + 1], words[i + 1]);
-      if (total > cutoff) {
-        consumer.accept((int) entries[i], total);
-      }
-    }
-  }
-
-  private static boolean matchesUnitTag(long location, int unitTag) {
-    return unitTag == PageTerms.ALL_UNITS || unitTag == location >>> UNIT_TAG_SHIFT;
-  }
-
-  private long sumBlock(long location, int slotMask, int selectedSlots, int accumulatorIndex) {
+  long sumBlock(long location, int slotMask, int selectedSlots, int accumulatorIndex) {
     long total = sumSlots(location, slotMask, selectedSlots, accumulatorIndex);
     if (age == 0) {
       return total;
@@ -378,18 +295,10 @@ public final class SegmentPage {
   }
 
   private long getTotal(long location, int row, int accumulatorIndex) {
-    long offset = getTotalOffset(location, row, accumulatorIndex);
-    return extractTotal(location, offset, file.getLong(offset & -Long.BYTES));
-  }
-
-  private long getTotalOffset(long location, int row, int accumulatorIndex) {
     long index = (long) row * width + accumulatorIndex;
-    return getOffset(location) + index * (isWide(location) ? Long.BYTES : Integer.BYTES);
-  }
-
-  /** Returns the total at {@code offset} from the word that contains it. */
-  private static long extractTotal(long location, long offset, long word) {
-    return isWide(location) ? word : (int) (word >>> (offset * Byte.SIZE));
+    return isWide(location)
+        ? file.getLong(getOffset(location) + index * Long.BYTES)
+        : file.getInt(getOffset(location) + index * Integer.BYTES);
   }
 
   /** Passes the negation of each selected change that is later than the snapshot. */
@@ -411,7 +320,7 @@ public final class SegmentPage {
     }
   }
 
-  private long getLocation(int blockIndex) {
+  long getLocation(int blockIndex) {
     return readEntry(blockIndex)[1];
   }
 

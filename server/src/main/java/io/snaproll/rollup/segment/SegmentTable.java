@@ -2,6 +2,8 @@ package io.snaproll.rollup.segment;
 
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
 
 /**
  * One table of a {@link Segment}. Its series are sorted by key, and a bucket for the leading bits
@@ -94,40 +96,77 @@ public final class SegmentTable {
     return (int) (getKeyOffset(seriesIndex + 1) - getKeyOffset(seriesIndex));
   }
 
-  /** Like {@link #getKey} for the first {@code count} of {@code series}, whose cache misses overlap. */
-  public byte[][] getKeys(int[] series, int count) {
-    long[] entries = new long[2 * count];
-    Arrays.setAll(entries, i -> keyOffsetsOffset + (series[i / 2] + (long) (i % 2)) * Long.BYTES);
-    file.gatherLongs(entries, entries.length);
-    long[] firstWords = new long[count];
-    Arrays.setAll(firstWords, i -> (entries[2 * i] >>> 1) & -Long.BYTES);
-    file.gatherLongs(firstWords, count);
-    byte[][] keys = new byte[count][];
-    for (int i = 0; i < count; i++) {
-      long offset = entries[2 * i] >>> 1;
-      keys[i] = file.getBytes(offset, (int) ((entries[2 * i + 1] >>> 1) - offset));
+  /**
+   * Like {@link #getKey} for many series, whose cache misses overlap.
+   */
+  public byte[][] getKeys(int[] series, LinePrefetcher prefetcher) {
+    for (int seriesIndex : series) {
+      prefetchKeyEntry(seriesIndex, prefetcher);
     }
+    prefetcher.loadLines();
+    long[] entries = new long[2];
+    long[] starts = new long[series.length];
+    int[] lengths = new int[series.length];
+    for (int i = 0; i < series.length; i++) {
+      file.copyWords(getKeyEntryOffset(series[i]), entries, entries.length);
+      starts[i] = entries[0] >>> 1;
+      lengths[i] = (int) ((entries[1] >>> 1) - starts[i]);
+      prefetcher.addRange(file, starts[i], starts[i] + lengths[i]);
+    }
+    prefetcher.loadLines();
+    byte[][] keys = new byte[series.length][];
+    Arrays.setAll(keys, i -> file.getBytes(starts[i], lengths[i]));
     return keys;
   }
 
   /**
-   * Returns both results of {@link #findPrefixBound}. It first tries the ends of the bucket, which
-   * mostly has the series of one shard value only.
+   * Returns both results of {@link #findPrefixBound} for each layer, whose cache misses overlap. It
+   * first tries the ends of the bucket, which mostly has the series of one shard value only.
    */
-  public int[] findPrefixRange(byte[] prefix) {
-    long offset = getBucketOffset(prefix);
-    int[] range = {file.getInt(offset), file.getInt(offset + Integer.BYTES)};
-    if (range[0] < range[1]) {
-      long[] entries = {
-        keyOffsetsOffset + (long) range[0] * Long.BYTES, keyOffsetsOffset + (range[1] - 1L) * Long.BYTES
-      };
-      file.gatherLongs(entries, entries.length);
-      Arrays.setAll(entries, i -> (entries[i] >>> 1) & -Long.BYTES);
-      file.gatherLongs(entries, entries.length);
-      range[0] = compareKey(range[0], prefix) >= 0 ? range[0] : findPrefixBound(prefix, false);
-      range[1] = compareKey(range[1] - 1, prefix) <= 0 ? range[1] : findPrefixBound(prefix, true);
+  public static int[][] findPrefixRanges(List<SegmentTable> layers, byte[] prefix, LinePrefetcher prefetcher) {
+    for (SegmentTable layer : layers) {
+      long offset = layer.getBucketOffset(prefix);
+      prefetcher.addRange(layer.file, offset, offset + 2 * Integer.BYTES);
     }
-    return range;
+    prefetcher.loadLines();
+    int[][] ranges = new int[layers.size()][];
+    Arrays.setAll(ranges, i -> layers.get(i).readBucket(prefix));
+    visitEnds(layers, ranges, (layer, index) -> layer.prefetchKeyEntry(index, prefetcher));
+    prefetcher.loadLines();
+    visitEnds(layers, ranges, (layer, index) -> layer.prefetchKey(index, prefetcher));
+    prefetcher.loadLines();
+    for (int i = 0; i < ranges.length; i++) {
+      SegmentTable layer = layers.get(i);
+      int[] range = ranges[i];
+      if (range[0] < range[1]) {
+        range[0] = layer.compareKey(range[0], prefix) >= 0 ? range[0] : layer.findPrefixBound(prefix, false);
+        range[1] = layer.compareKey(range[1] - 1, prefix) <= 0 ? range[1] : layer.findPrefixBound(prefix, true);
+      }
+    }
+    return ranges;
+  }
+
+  private static void visitEnds(List<SegmentTable> layers, int[][] ranges, ObjIntConsumer<SegmentTable> visitor) {
+    for (int i = 0; i < ranges.length; i++) {
+      if (ranges[i][0] < ranges[i][1]) {
+        visitor.accept(layers.get(i), ranges[i][0]);
+        visitor.accept(layers.get(i), ranges[i][1] - 1);
+      }
+    }
+  }
+
+  private int[] readBucket(byte[] prefix) {
+    long offset = getBucketOffset(prefix);
+    return new int[] {file.getInt(offset), file.getInt(offset + Integer.BYTES)};
+  }
+
+  private void prefetchKeyEntry(int seriesIndex, LinePrefetcher prefetcher) {
+    prefetcher.addRange(file, getKeyEntryOffset(seriesIndex), getKeyEntryOffset(seriesIndex + 2));
+  }
+
+  private void prefetchKey(int seriesIndex, LinePrefetcher prefetcher) {
+    long offset = getKeyOffset(seriesIndex);
+    prefetcher.addRange(file, offset, offset + 1);
   }
 
   /** Returns the index of the series with {@code key}, or {@link #ABSENT}. */
