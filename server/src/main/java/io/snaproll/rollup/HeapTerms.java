@@ -32,6 +32,9 @@ final class HeapTerms implements RankedTerms {
 
   private long floor = -1;
 
+  @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+  private long prefetchedBits;
+
   private HeapTerms(
       HeapReader reader,
       RankingContext context,
@@ -104,24 +107,41 @@ final class HeapTerms implements RankedTerms {
     return seriesCount;
   }
 
-  /** The term of a block that has changed since the snapshot is its bound. */
+  /**
+   * The term of a block that has changed since the snapshot is its bound. Each level of indirection
+   * has a short loop, so that its cache misses overlap.
+   */
   @Override
   public void passLeaders(long cutoff, TotalConsumer consumer) {
     var _ = findFloor();
     Page page = slice.page();
     // A leader that the writer has just added may be missing from the reader's catalog and page.
     int knownCount = reader.catalog().seriesCount();
+    long[] selected = new long[leaders.length];
+    int count = 0;
     for (int i = 0; i < leaders.length; i++) {
-      int seriesIndex = getLeaderIndex(leaders[i]);
-      if (getLeaderBound(leaders[i]) > cutoff && seriesIndex < knownCount && !isRepeated(i)) {
-        int entry = page.findEntry(seriesIndex);
-        long total = entry == Page.ABSENT ? 0 : sumBlock(page.getLocation(entry));
-        long term =
-            entry != Page.ABSENT && reader.isModified(page, entry)
-                ? getLeaderBound(leaders[i])
-                : total;
+      if (getLeaderBound(leaders[i]) > Math.max(0, cutoff)
+          && getLeaderIndex(leaders[i]) < knownCount
+          && !isRepeated(i)) {
+        selected[count++] = leaders[i];
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      prefetchedBits |= page.prefetchEntry(getLeaderIndex(selected[i]));
+    }
+    int[] entries = new int[count];
+    for (int i = 0; i < count; i++) {
+      entries[i] = page.findEntry(getLeaderIndex(selected[i]));
+      long location = entries[i] == Page.ABSENT ? 0 : page.getLocation(entries[i]);
+      prefetchedBits |= page.prefetchCell(location, slice.toSlot() - 1);
+      prefetchedBits |= page.prefetchCell(location, slice.fromSlot());
+    }
+    for (int i = 0; i < count; i++) {
+      if (entries[i] != Page.ABSENT) {
+        long total = sumBlock(page.getLocation(entries[i]));
+        long term = reader.isModified(page, entries[i]) ? getLeaderBound(selected[i]) : total;
         if (term > cutoff) {
-          consumer.accept(seriesIndex, term);
+          consumer.accept(getLeaderIndex(selected[i]), term);
         }
       }
     }

@@ -133,7 +133,14 @@ final class LayeredTotals {
     }
     for (LayeredSlice slice : slices) {
       for (LayeredSlice.Part part : slice.parts()) {
-        new PageTerms(part.page(), slice.slotMask(), accumulatorIndex, PageTerms.ALL_UNITS, reader.getPrefetcher()).scanTerms(PageTerms.NO_CUTOFF,
+        new PageTerms(
+                part.page(),
+                slice.slotMask(),
+                accumulatorIndex,
+                PageTerms.ALL_UNITS,
+                reader.getPrefetcher())
+            .scanTerms(
+                PageTerms.NO_CUTOFF,
                 (index, term) -> addTerm(base.unifyIndex(part.layer(), index), term));
       }
     }

@@ -110,7 +110,11 @@ final class RankedSources {
       LayeredSlice.Part part = slice.parts().get(i);
       int[] range = seriesRanges[part.layer()];
       terms[i] =
-          new RangeTerms(reader.base().layers().get(part.layer()), openPage(reader, context, slice, part), range[0], range[1]);
+          new RangeTerms(
+              reader.base().layers().get(part.layer()),
+              openPage(reader, context, slice, part),
+              range[0],
+              range[1]);
     }
     return terms;
   }
@@ -120,8 +124,14 @@ final class RankedSources {
         reader.base().layers(), StoredKeys.encodePrefix(shardValue), reader.getPrefetcher());
   }
 
-  private static PageTerms openPage(LayeredReader reader, RankingContext context, LayeredSlice slice, LayeredSlice.Part part) {
-    return new PageTerms(part.page(), slice.slotMask(), context.accumulatorIndex, context.unitTag, reader.getPrefetcher());
+  private static PageTerms openPage(
+      LayeredReader reader, RankingContext context, LayeredSlice slice, LayeredSlice.Part part) {
+    return new PageTerms(
+        part.page(),
+        slice.slotMask(),
+        context.accumulatorIndex,
+        context.unitTag,
+        reader.getPrefetcher());
   }
 
   /** Adds one source for each page of the base, if all have {@link MergedLeaders}. */
@@ -147,10 +157,12 @@ final class RankedSources {
   private void addLayers(LayeredReader layered) {
     int[][] seriesRanges = shardValue == null ? null : findSeriesRanges(layered, shardValue);
     for (LayeredSlice slice : layered.getSlices(false)) {
-      RangeTerms[] ranges = seriesRanges == null ? null : openRanges(layered, context, slice, seriesRanges);
+      RangeTerms[] ranges =
+          seriesRanges == null ? null : openRanges(layered, context, slice, seriesRanges);
       for (int i = 0; i < slice.parts().size(); i++) {
         LayeredSlice.Part part = slice.parts().get(i);
-        addSource(ranges == null ? openPage(layered, context, slice, part) : ranges[i], part.layer());
+        addSource(
+            ranges == null ? openPage(layered, context, slice, part) : ranges[i], part.layer());
       }
     }
   }

@@ -125,7 +125,7 @@ final class SeriesBounds {
     }
     SeriesBounds result = new SeriesBounds(width);
     result.hasNegativeCell = hasNegativeCell;
-    result.setPartitions(copies);
+    result.publishPartitions(copies);
     return result;
   }
 
@@ -133,13 +133,12 @@ final class SeriesBounds {
     return sizeBytes;
   }
 
-  private void setPartitions(long[][] newPartitions) {
-    sizeBytes =
-        Arrays.stream(newPartitions)
-            .mapToLong(
-                array ->
-                    ARRAY_OVERHEAD_BYTES + ArrayFootprint.estimateBytes(array.length, Long.BYTES))
-            .sum();
+  private void publishPartitions(long[][] newPartitions) {
+    long newSizeBytes = 0;
+    for (long[] array : newPartitions) {
+      newSizeBytes += ARRAY_OVERHEAD_BYTES + ArrayFootprint.estimateBytes(array.length, Long.BYTES);
+    }
+    sizeBytes = newSizeBytes;
     partitions = newPartitions;
   }
 
@@ -220,7 +219,7 @@ final class SeriesBounds {
     long[][] grown = Arrays.copyOf(partitions, Math.max(partitions.length, partition + 1));
     Arrays.fill(grown, partitions.length, grown.length, LongArrays.EMPTY_ARRAY);
     grown[partition] = array;
-    setPartitions(grown);
+    publishPartitions(grown);
     return array;
   }
 }

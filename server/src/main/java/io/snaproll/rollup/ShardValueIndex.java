@@ -1,10 +1,12 @@
 package io.snaproll.rollup;
 
 import static io.snaproll.rollup.segment.RankedTerms.MAX_BLOCK_COUNT_WITHOUT_LEADERS;
+import static java.util.Objects.requireNonNull;
 
 import io.snaproll.change.DimensionValue;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntUnaryOperator;
@@ -18,14 +20,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardValueIndex {
   private static final int MAX_UNINDEXED_COUNT = MAX_BLOCK_COUNT_WITHOUT_LEADERS;
-  private static final int OBJECT_BYTES = 24;
+  private static final int OBJECT_BYTES = 40;
   private static final int VALUE_BYTES = 160;
 
   /** The series of one value, in the order of their entries' creation. */
   static final class ValueSeries {
     private volatile int[] series = IntArrays.EMPTY_ARRAY;
     private volatile int count;
-    private long countedBytes;
 
     /** Null until there are more than {@code MAX_UNINDEXED_COUNT} series. */
     private volatile @Nullable SeriesBounds bounds;
@@ -47,6 +48,13 @@ final class ShardValueIndex {
       return Arrays.copyOf(series, length);
     }
 
+    private long estimateSizeBytes() {
+      SeriesBounds current = bounds;
+      return VALUE_BYTES
+          + (long) series.length * Integer.BYTES
+          + (current == null ? 0 : current.estimateSizeBytes());
+    }
+
     @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
     private void addSeries(int seriesIndex) {
       series = IntArrays.grow(series, count + 1);
@@ -58,7 +66,11 @@ final class ShardValueIndex {
   /** Null while it would be empty. */
   private volatile @Nullable Map<DimensionValue, ValueSeries> seriesByValue;
 
-  private volatile long sizeBytes = OBJECT_BYTES;
+  /** The series whose value has bounds, which spares the others' changes a lookup. Writer only. */
+  private @Nullable BitSet boundedSeries;
+
+  /** The sum of the values' sizes, which the evictor reads too often to visit them. */
+  private volatile long valueBytes;
 
   /** Returns null if the page has at most the series of {@link #listUnindexedSeries}. */
   @Nullable ValueSeries findSeries(DimensionValue shardValue) {
@@ -92,29 +104,30 @@ final class ShardValueIndex {
       }
       putSeries(shardValue, value);
     }
+    long oldSizeBytes = value.estimateSizeBytes();
     value.addSeries(seriesIndex);
     SeriesBounds bounds = value.bounds;
     if (bounds != null) {
-      bounds.raiseBounds(table.dictionary().getPartition(seriesIndex), seriesIndex, page);
+      addBounds(bounds, table, page, seriesIndex);
     } else if (value.count > MAX_UNINDEXED_COUNT) {
       bounds = new SeriesBounds(table.layout().accumulatorCount());
       for (int index : Arrays.copyOf(value.series, value.count)) {
-        bounds.raiseBounds(table.dictionary().getPartition(index), index, page);
+        addBounds(bounds, table, page, index);
       }
       value.bounds = bounds;
       value.boundedSnapshotId = snapshotId;
     }
-    updateSize(value);
+    addValueBytes(value.estimateSizeBytes() - oldSizeBytes);
   }
 
   /** Must be called when {@link SeriesBounds#recordChange} returns true. Writer only. */
   void raiseBounds(Table table, Page page, int seriesIndex) {
-    ValueSeries value =
-        seriesByValue == null ? null : findSeries(getShardValue(table, seriesIndex));
-    SeriesBounds bounds = value == null ? null : value.bounds;
-    if (value != null && bounds != null) {
+    if (boundedSeries != null && boundedSeries.get(seriesIndex)) {
+      ValueSeries value = requireNonNull(findSeries(getShardValue(table, seriesIndex)));
+      SeriesBounds bounds = requireNonNull(value.bounds);
+      long oldSizeBytes = bounds.estimateSizeBytes();
       bounds.raiseBounds(table.dictionary().getPartition(seriesIndex), seriesIndex, page);
-      updateSize(value);
+      addValueBytes(bounds.estimateSizeBytes() - oldSizeBytes);
     }
   }
 
@@ -135,29 +148,36 @@ final class ShardValueIndex {
               SeriesBounds bounds = value.bounds;
               copy.bounds = bounds == null ? null : bounds.renumberSeries(mapping);
               copy.boundedSnapshotId = value.boundedSnapshotId;
+              for (int i = 0; i < copy.count && bounds != null; i++) {
+                result.markBounded(copy.series[i]);
+              }
               if (copy.count > 0) {
                 result.putSeries(shardValue, copy);
-                result.updateSize(copy);
               }
             });
     return result;
   }
 
   long estimateSizeBytes() {
-    return sizeBytes;
+    return OBJECT_BYTES + valueBytes;
   }
 
-  /** Must be called after each change of {@code value}. */
+  private void addBounds(SeriesBounds bounds, Table table, Page page, int seriesIndex) {
+    bounds.raiseBounds(table.dictionary().getPartition(seriesIndex), seriesIndex, page);
+    markBounded(seriesIndex);
+  }
+
+  private void markBounded(int seriesIndex) {
+    boundedSeries = boundedSeries == null ? new BitSet(0) : boundedSeries;
+    long oldBitCount = boundedSeries.size();
+    boundedSeries.set(seriesIndex);
+    addValueBytes((boundedSeries.size() - oldBitCount) / Byte.SIZE);
+  }
+
   @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
-  private void updateSize(ValueSeries value) {
-    SeriesBounds bounds = value.bounds;
-    long valueBytes =
-        VALUE_BYTES
-            + (long) value.series.length * Integer.BYTES
-            + (bounds == null ? 0 : bounds.estimateSizeBytes());
-    if (valueBytes != value.countedBytes) {
-      sizeBytes += valueBytes - value.countedBytes;
-      value.countedBytes = valueBytes;
+  private void addValueBytes(long byteCount) {
+    if (byteCount != 0) {
+      valueBytes += byteCount;
     }
   }
 
@@ -173,6 +193,7 @@ final class ShardValueIndex {
       seriesByValue = map;
     }
     map.put(shardValue, value);
+    addValueBytes(value.estimateSizeBytes());
   }
 
   private static DimensionValue getShardValue(Table table, int seriesIndex) {

@@ -10,7 +10,8 @@ import static io.snaproll.rollup.segment.SegmentPage.DIRECTORY_ENTRY_LENGTH;
  *
  * @param unitTag the tag of the ranked series, or {@link #ALL_UNITS}
  */
-public record PageTerms(SegmentPage page, int slotMask, int accumulatorIndex, int unitTag, LinePrefetcher prefetcher)
+public record PageTerms(
+    SegmentPage page, int slotMask, int accumulatorIndex, int unitTag, LinePrefetcher prefetcher)
     implements RankedTerms {
   public static final int ALL_UNITS = -1;
 
@@ -61,9 +62,14 @@ public record PageTerms(SegmentPage page, int slotMask, int accumulatorIndex, in
   /** Like {@link #passLeaders}, for the {@code leaders} of a {@link PageSummary}. */
   void sumLeaders(long[] leaders, long cutoff, SegmentPage.TotalConsumer consumer) {
     int count = 0;
-    for (; count < leaders.length && getLeaderBound(leaders[count]) > Math.max(0, cutoff); count++) {
+    for (;
+        count < leaders.length && getLeaderBound(leaders[count]) > Math.max(0, cutoff);
+        count++) {
       int blockIndex = getLeaderIndex(leaders[count]);
-      prefetcher.addRange(page.file(), page.getDirectoryOffset(blockIndex), page.getDirectoryOffset(blockIndex + 1));
+      prefetcher.addRange(
+          page.file(),
+          page.getDirectoryOffset(blockIndex),
+          page.getDirectoryOffset(blockIndex + 1));
     }
     prefetcher.loadLines();
     long[] entries = new long[DIRECTORY_ENTRY_LENGTH * count];
@@ -80,21 +86,29 @@ public record PageTerms(SegmentPage page, int slotMask, int accumulatorIndex, in
   }
 
   /** Overwrites {@code entries}. The cache misses of their rows overlap. */
-  private void sumEntries(long[] entries, int count, long cutoff, SegmentPage.TotalConsumer consumer) {
+  private void sumEntries(
+      long[] entries, int count, long cutoff, SegmentPage.TotalConsumer consumer) {
     int end = 0;
     for (int i = 0; i < DIRECTORY_ENTRY_LENGTH * count; i += DIRECTORY_ENTRY_LENGTH) {
       int occupiedSlots = (int) (entries[i] >>> Integer.SIZE);
       long location = entries[i + 1];
       // A block's history may have cells that its rows lack.
       if (matchesUnit(location) && (page.age() > 0 || (occupiedSlots & slotMask) != 0)) {
-        page.prefetchRows(occupiedSlots, location, slotMask, false, prefetcher);
+        page.prefetchRows(
+            /* slotMask= */ occupiedSlots,
+            location,
+            /* selectedSlots= */ slotMask,
+            false,
+            prefetcher);
         entries[end++] = entries[i];
         entries[end++] = location;
       }
     }
     prefetcher.loadLines();
     for (int i = 0; i < end; i += DIRECTORY_ENTRY_LENGTH) {
-      long total = page.sumBlock(entries[i + 1], (int) (entries[i] >>> Integer.SIZE), slotMask, accumulatorIndex);
+      long total =
+          page.sumBlock(
+              entries[i + 1], (int) (entries[i] >>> Integer.SIZE), slotMask, accumulatorIndex);
       if (total > cutoff) {
         consumer.accept((int) entries[i], total);
       }

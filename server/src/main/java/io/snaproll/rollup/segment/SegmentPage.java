@@ -219,7 +219,10 @@ public final class SegmentPage {
     return low;
   }
 
-  /** Copies the directory entries of {@code count} blocks, each a series with its slot mask, and a location. */
+  /**
+   * Copies the directory entries of {@code count} blocks, each a series with its slot mask, and a
+   * location.
+   */
   void copyEntries(int firstBlock, int count, long[] entries) {
     file.copyWords(getDirectoryOffset(firstBlock), entries, DIRECTORY_ENTRY_LENGTH * count);
   }

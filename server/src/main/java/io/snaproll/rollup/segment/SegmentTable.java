@@ -96,9 +96,7 @@ public final class SegmentTable {
     return (int) (getKeyOffset(seriesIndex + 1) - getKeyOffset(seriesIndex));
   }
 
-  /**
-   * Like {@link #getKey} for many series, whose cache misses overlap.
-   */
+  /** Like {@link #getKey} for many series, whose cache misses overlap. */
   public byte[][] getKeys(int[] series, LinePrefetcher prefetcher) {
     for (int seriesIndex : series) {
       prefetchKeyEntry(seriesIndex, prefetcher);
@@ -123,7 +121,8 @@ public final class SegmentTable {
    * Returns both results of {@link #findPrefixBound} for each layer, whose cache misses overlap. It
    * first tries the ends of the bucket, which mostly has the series of one shard value only.
    */
-  public static int[][] findPrefixRanges(List<SegmentTable> layers, byte[] prefix, LinePrefetcher prefetcher) {
+  public static int[][] findPrefixRanges(
+      List<SegmentTable> layers, byte[] prefix, LinePrefetcher prefetcher) {
     for (SegmentTable layer : layers) {
       long offset = layer.getBucketOffset(prefix);
       prefetcher.addRange(layer.file, offset, offset + 2 * Integer.BYTES);
@@ -139,14 +138,21 @@ public final class SegmentTable {
       SegmentTable layer = layers.get(i);
       int[] range = ranges[i];
       if (range[0] < range[1]) {
-        range[0] = layer.compareKey(range[0], prefix) >= 0 ? range[0] : layer.findPrefixBound(prefix, false);
-        range[1] = layer.compareKey(range[1] - 1, prefix) <= 0 ? range[1] : layer.findPrefixBound(prefix, true);
+        range[0] =
+            layer.compareKey(range[0], prefix) >= 0
+                ? range[0]
+                : layer.findPrefixBound(prefix, false);
+        range[1] =
+            layer.compareKey(range[1] - 1, prefix) <= 0
+                ? range[1]
+                : layer.findPrefixBound(prefix, true);
       }
     }
     return ranges;
   }
 
-  private static void visitEnds(List<SegmentTable> layers, int[][] ranges, ObjIntConsumer<SegmentTable> visitor) {
+  private static void visitEnds(
+      List<SegmentTable> layers, int[][] ranges, ObjIntConsumer<SegmentTable> visitor) {
     for (int i = 0; i < ranges.length; i++) {
       if (ranges[i][0] < ranges[i][1]) {
         visitor.accept(layers.get(i), ranges[i][0]);

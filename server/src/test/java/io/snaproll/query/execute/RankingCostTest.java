@@ -41,7 +41,7 @@ final class RankingCostTest {
   /** Enough for the summaries of the layers and for their merged leaders. */
   private static final int WARM_UP_COUNT = 6;
 
-  private enum Storage {
+  enum Storage {
     HEAP,
     HEAP_AT_PIN,
     RESTORED_HEAP,
