@@ -1,6 +1,5 @@
 package io.snaproll.change;
 
-import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -43,13 +42,13 @@ public final class Accumulators {
       add(0, 1, 0);
       return;
     }
-    ByteReader reader = new ByteReader(row.array, row.valuesEnd);
-    var _ = reader.readUnsigned();
-    for (int i = 0; reader.position() < row.end; i++) {
+    byte[] array = row.array;
+    int offset = row.findSumsOffset();
+    for (int i = 0; offset < row.end; i++) {
       long low = 0;
       long high = 0;
       for (int shift = 0, next = 0x80; next >= 0x80; shift += 7) {
-        next = reader.readByte();
+        next = array[offset++] & 0xFF;
         long bits = next & 0x7F;
         if (shift < Long.SIZE) {
           low |= bits << shift;

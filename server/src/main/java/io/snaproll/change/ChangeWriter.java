@@ -29,13 +29,14 @@ public final class ChangeWriter {
 
   private final int shardCount;
   private final ByteWriter seriesKey = new ByteWriter();
-  private final ByteWriter seriesKeys;
-  private long[] entries;
+  private final int expectedGroupCount;
+  private ByteWriter seriesKeys = new ByteWriter(0);
+  private long[] entries = {};
   private int entriesEnd = 1;
   private int entryCount;
 
   /** The hash and the newest entry of each group, with linear probing. */
-  private long[] slots;
+  private long[] slots = {};
 
   public ChangeWriter(int shardCount) {
     this(shardCount, 1);
@@ -43,9 +44,7 @@ public final class ChangeWriter {
 
   public ChangeWriter(int shardCount, int expectedGroupCount) {
     this.shardCount = shardCount;
-    seriesKeys = new ByteWriter(expectedGroupCount * TYPICAL_KEY_BYTES);
-    entries = new long[1 + expectedGroupCount * TYPICAL_ENTRY_LENGTH];
-    slots = new long[4 * Integer.highestOneBit(expectedGroupCount + 1)];
+    this.expectedGroupCount = expectedGroupCount;
   }
 
   /**
@@ -170,6 +169,9 @@ public final class ChangeWriter {
 
   /** Returns the slot of the group of {@link #seriesKey}, or the free slot that it would take. */
   private int findSlotIndex(int hash, int viewId, long time) {
+    if (slots.length == 0) {
+      allocateTables();
+    }
     for (int index = hash & (slots.length - 1); ; index = (index + 1) & (slots.length - 1)) {
       int entry = (int) slots[index];
       if (entry == 0
@@ -180,6 +182,13 @@ public final class ChangeWriter {
         return index;
       }
     }
+  }
+
+  /** A bucket that sends only row changes never needs them. */
+  private void allocateTables() {
+    seriesKeys = new ByteWriter(expectedGroupCount * TYPICAL_KEY_BYTES);
+    entries = new long[1 + expectedGroupCount * TYPICAL_ENTRY_LENGTH];
+    slots = new long[4 * Integer.highestOneBit(expectedGroupCount + 1)];
   }
 
   private boolean hasSeriesKey(int entry) {

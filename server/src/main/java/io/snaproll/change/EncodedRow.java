@@ -123,12 +123,12 @@ public final class EncodedRow {
 
   /** Returns whether accumulator 0 is 0, which it can be for a while within a snapshot. */
   public boolean hasZeroCount() {
-    if (valuesEnd == end) {
-      return false;
-    }
-    ByteReader reader = new ByteReader(array, valuesEnd);
-    var _ = reader.readUnsigned();
-    return reader.readByte() == 0;
+    return valuesEnd != end && array[findSumsOffset()] == 0;
+  }
+
+  /** The accumulators are not a weight of 1. */
+  int findSumsOffset() {
+    return valuesEnd + countLengthBytes(readLength(array, valuesEnd));
   }
 
   public int compareValues(EncodedRow other) {

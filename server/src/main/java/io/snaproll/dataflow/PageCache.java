@@ -96,8 +96,12 @@ final class PageCache {
     }
   }
 
+  boolean isFull() {
+    return sizeBytes > maxBytes;
+  }
+
   void flushIfFull() {
-    if (sizeBytes > maxBytes) {
+    if (isFull()) {
       flush();
     }
   }

@@ -76,10 +76,15 @@ final class RowDecoder {
   void decodeRow(byte[] rootKey, EncodedRow row, RowBatch target, int rowIndex) {
     int keyColumnCount = arrangement.keyColumnCount();
     if (readsKey) {
-      decodeFields(openKey(rootKey), 0, keyColumnCount, target, rowIndex);
+      decodeFields(rootKey, openKey(rootKey).position(), 0, keyColumnCount, target, rowIndex);
     }
-    ByteReader values = new ByteReader(row.array, findSortValuesEnd(row));
-    decodeFields(values, arrangement.getValueIndex(), textFlags.length, target, rowIndex);
+    decodeFields(
+        row.array,
+        findSortValuesEnd(row),
+        arrangement.getValueIndex(),
+        textFlags.length,
+        target,
+        rowIndex);
     if (readFlags.length > textFlags.length) {
       sums.setSums(row);
       for (int i = textFlags.length; i < readFlags.length; i++) {
@@ -119,7 +124,8 @@ final class RowDecoder {
   }
 
   private void decodeFields(
-      ByteReader reader, int startIndex, int endIndex, RowBatch target, int rowIndex) {
+      byte[] array, int offset, int startIndex, int endIndex, RowBatch target, int rowIndex) {
+    ByteReader reader = new ByteReader(array, offset);
     for (int i = startIndex; i < endIndex; i++) {
       if (readFlags[i]) {
         ArrangedValues.readValue(reader, textFlags[i], target, firstColumnIndex + i, rowIndex);

@@ -37,7 +37,7 @@ final class TreeEditor {
       throws IOException {
     Page page = tree.getRoot();
     height = page.getLevel();
-    path = new PagePosition[height + 1];
+    path = height < path.length ? path : new PagePosition[height + 1];
     foundLevel = -1;
     EncodedRow found = null;
     PagePosition earlier = rootPosition;

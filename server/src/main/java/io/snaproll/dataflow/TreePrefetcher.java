@@ -35,8 +35,8 @@ final class TreePrefetcher {
   }
 
   /**
-   * Caches the paths of the changes, as far as their pages are short, and sets {@link
-   * KeyChanges#rootPositions}. The cache is flushed.
+   * Caches the paths of the changes, as far as their pages are short and fit the cache, and sets
+   * {@link KeyChanges#rootPositions}. The cache is flushed.
    */
   static void loadPaths(List<KeyChanges> keys, PageCache pages) throws IOException {
     List<Descent> descents = new ArrayList<>();
@@ -50,7 +50,7 @@ final class TreePrefetcher {
         }
       }
     }
-    while (!descents.isEmpty()) {
+    while (!descents.isEmpty() && !pages.isFull()) {
       descents = descendOneLevel(descents, pages);
     }
   }

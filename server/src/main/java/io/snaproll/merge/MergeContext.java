@@ -235,7 +235,10 @@ record MergeContext(
     // A node also keeps the replicas that it hands over; one without any may merge all buckets.
     return purpose == Purpose.LIVE && placedCount > 0
         ? BufferLimits.of(
-            environment, lake, Math.max(1, membership.bucketOwners().size() / (2 * placedCount)))
+            environment,
+            lake,
+            Math.max(1, membership.bucketOwners().size() / (2 * placedCount)),
+            BufferLimits.computeSpareCacheBytes(environment, self))
         : BufferLimits.of(environment, lake);
   }
 

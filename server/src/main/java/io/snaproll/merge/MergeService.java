@@ -14,6 +14,7 @@ import io.snaproll.lake.Member;
 import io.snaproll.merge.ChangeMessages.RegenerateChunks;
 import io.snaproll.merge.index.KeyIndexFactory;
 import io.snaproll.runtime.Environment;
+import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.Trigger;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -80,6 +81,10 @@ public final class MergeService implements AutoCloseable {
     context =
         MergeContext.create(
             cluster, feed, this::executeThenAdvance, checkpointIntervalMillis, maxBucketBytes);
+    cluster
+        .memory()
+        .openReservation(MemoryPool.CACHES, this)
+        .setSizeBytes(BufferLimits.computeSpareCacheBytes(environment, self));
     regenerator =
         new ChangeRegenerator(context.toRegenerationContext(), factory.createScratchFactory());
     sumBuilder = new SumBuilder(context);

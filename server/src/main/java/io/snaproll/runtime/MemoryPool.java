@@ -4,8 +4,8 @@ import java.util.Locale;
 
 /** A purpose for which a {@link MemoryAccount} hands out heap, with its shares of the heap. */
 public enum MemoryPool {
-  /** The fixed capacity of the caches of answers, which a node reserves when it starts. */
-  CACHES(0, 1.0 / 64, Double.POSITIVE_INFINITY),
+  /** The fixed capacity of the caches of answers or pages, which a node reserves at its start. */
+  CACHES(0, 1.0 / 4, Double.POSITIVE_INFINITY),
 
   /** The shards that a node serves. */
   ROLLUPS(0, 1, Double.POSITIVE_INFINITY),

@@ -153,6 +153,22 @@ class RowTreeTest {
   }
 
   @Test
+  void prefetchesNoFurtherLevelOnceTheCacheIsFull() throws IOException {
+    Fixture fixture = new Fixture(1, 0);
+    KeyChanges key = new KeyChanges(fixture.tree);
+    for (int i = 0; i < 1_000; i++) {
+      fixture.toggleRow(HEX.toHexDigits(i));
+      key.changes.add(encodeRow(HEX.toHexDigits(i)));
+    }
+    fixture.pages.flush();
+    fixture.store.readCount = 0;
+
+    TreePrefetcher.loadPaths(List.of(key), fixture.pages);
+
+    assertThat(fixture.store.readCount).isBetween(1L, 20L);
+  }
+
+  @Test
   void readsFewSmallPagesToChangeOneOfManyRows() throws IOException {
     Fixture loader = new Fixture(512, 1 << 20);
     for (long i = 0; i < 200_000; i++) {

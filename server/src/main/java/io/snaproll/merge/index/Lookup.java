@@ -23,6 +23,10 @@ final class Lookup {
   /** Bounds the heap for blocks from the lake. Further ones are read one at a time. */
   private static final long MAX_OVERLAPPED_LAKE_BYTES = 4 << 20;
 
+  /** Holds all but unusually long blocks. */
+  private static final ThreadLocal<byte[]> BLOCK_BUFFER =
+      ThreadLocal.withInitial(() -> new byte[16 << 10]);
+
   /** {@code download} is set if only the lake has the extent. */
   private record Read(int valueIndex, int runIndex, Extent extent, @Nullable RunDownload download) {
     BlockId getBlockId() {
@@ -40,7 +44,7 @@ final class Lookup {
   private final EntryView entry = new EntryView();
   private final Map<BlockId, Future<byte[]>> lakeReads = new HashMap<>();
   private long lakeReadBytes;
-  private byte[] block = {};
+  private byte[] block = BLOCK_BUFFER.get();
 
   /** {@code runs} are oldest first. */
   Lookup(List<Run> runs, KeyBatch keys, int firstKeyIndex, byte[] @Nullable [] values) {
