@@ -39,6 +39,11 @@ record ApiResponse(
   /** An RFC 9457 problem. */
   record Problem(String type, String title, int status, String code, String detail) {}
 
+  private record EncodedProblem(Problem problem, byte[] json) {}
+
+  /** An overloaded node repeats one refusal. Immutable, so threads need no synchronization. */
+  private static @Nullable EncodedProblem lastProblem;
+
   static ApiResponse of(HttpResponseStatus status, String contentType, ByteBuf body) {
     return new ApiResponse(status, formatContentType(contentType), body, null);
   }
@@ -101,7 +106,13 @@ record ApiResponse(
     Problem problem =
         new Problem(
             "about:blank", status.reasonPhrase(), status.code(), code.wireName(), refusal.detail());
-    ApiResponse response = of(status, "application/problem+json", encodeJson(problem));
+    EncodedProblem encoded = lastProblem;
+    if (encoded == null || !encoded.problem().equals(problem)) {
+      encoded = new EncodedProblem(problem, Json.MAPPER.writeValueAsBytes(problem));
+      lastProblem = encoded;
+    }
+    ApiResponse response =
+        of(status, "application/problem+json", Unpooled.wrappedBuffer(encoded.json().clone()));
     return switch (code) {
       case OVERLOADED, UNAVAILABLE -> response.withHeader("retry-after", "1");
       case UNAUTHENTICATED -> response.withHeader("www-authenticate", "Bearer");

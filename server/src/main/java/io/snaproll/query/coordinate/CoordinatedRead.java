@@ -42,6 +42,7 @@ final class CoordinatedRead {
   private static final long REFUSAL_TIMEOUT_MILLIS = 900;
   private static final long EXECUTION_TIMEOUT_MILLIS = 10_000;
   private static final long EXPORT_TIMEOUT_MILLIS = 120_000;
+  private static final long LATE_READ_MILLIS = REFUSAL_TIMEOUT_MILLIS / 2;
   private static final long POINT_HEDGE_DELAY_MILLIS = 20;
   private static final long SCAN_HEDGE_DELAY_MILLIS = 80;
   private static final long MAX_HEDGE_DELAY_MILLIS = REFUSAL_TIMEOUT_MILLIS / 2;
@@ -71,7 +72,8 @@ final class CoordinatedRead {
       ReadableViews views,
       RemoteReads remoteReads,
       ScanPool scanPool,
-      CoarseTimer hedgeTimer) {}
+      CoarseTimer hedgeTimer,
+      PendingReads pendingReads) {}
 
   private record Attempt(
       Selection selection,
@@ -114,6 +116,7 @@ final class CoordinatedRead {
   private boolean syncRequested;
   private boolean synced;
   private boolean merging;
+  private boolean late;
 
   CoordinatedRead(
       Context context,
@@ -168,6 +171,15 @@ final class CoordinatedRead {
   CompletableFuture<Answer> start() {
     setTimeout(readContext, options);
     readContext.addCancelListener(answer::completeExceptionally);
+    if (context.pendingReads().tryAddRead(startMillis)) {
+      var _ = answer.whenComplete((_, _) -> context.pendingReads().removeRead());
+    } else {
+      fail(
+          RequestException.unavailable(
+              "too many reads on node "
+                  + self.nodeId()
+                  + " wait for a snapshot or a replica; retry"));
+    }
     step();
     return answer;
   }
@@ -178,6 +190,9 @@ final class CoordinatedRead {
       return;
     }
     long elapsedMillis = environment.monotonicMillis() - startMillis;
+    if (elapsedMillis >= LATE_READ_MILLIS) {
+      markLate(startMillis + elapsedMillis);
+    }
     if (elapsedMillis >= REFUSAL_TIMEOUT_MILLIS) {
       if (!isExecuting()) {
         fail(lastRefusal);
@@ -195,6 +210,19 @@ final class CoordinatedRead {
     }
     if (!isFinished()) {
       scheduleStep(elapsedMillis);
+    }
+  }
+
+  /** A caller must not get others refused by demanding a snapshot that no node can have. */
+  private void markLate(long nowMillis) {
+    if (!late
+        && !isExecuting()
+        && !options.fixesSnapshot()
+        && options.minSnapshot() <= log.getState().getLatest().id()
+        && options.maxStalenessMillis().isEmpty()) {
+      late = true;
+      context.pendingReads().addLateRead(nowMillis);
+      var _ = answer.whenComplete((_, _) -> context.pendingReads().removeLateRead());
     }
   }
 

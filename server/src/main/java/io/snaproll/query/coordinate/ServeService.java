@@ -178,7 +178,8 @@ public final class ServeService {
                 localReader,
                 timer),
             scanPool,
-            timer);
+            timer,
+            new PendingReads());
   }
 
   public void start() {

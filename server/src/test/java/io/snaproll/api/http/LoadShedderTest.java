@@ -33,6 +33,19 @@ class LoadShedderTest {
     assertThat(shedder.shouldRefuseQuery()).isFalse();
   }
 
+  @Test
+  void refusesAfterASecondOfSlowQueriesWithinOneIteration() {
+    int answeredCount = 0;
+    for (int i = 0; i < 500; i++) {
+      if (!shedder.shouldRefuseQuery()) {
+        answeredCount++;
+        nowMillis += 5;
+      }
+    }
+
+    assertThat(answeredCount).isEqualTo(200);
+  }
+
   private void runIteration(long durationMillis) {
     nowMillis += durationMillis;
     shedder.beginIteration();
