@@ -7,6 +7,7 @@ import static io.snaproll.simulation.ScriptedCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.cluster.Peers;
+import io.snaproll.lake.SnapshotKeys;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -91,6 +92,25 @@ class EmptyDiskScenarioTest {
           "the node serves the commit", () -> getServeProgress(wiped).snapshotId() >= snapshotId);
       cluster.readAnswer(wiped, createRequest("orders_daily", snapshotId, null));
     }
+  }
+
+  @ScriptedTest
+  void slowRoundOfCheckpointsTakesEachShardAtItsNewestSnapshot(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 60_000)) {
+      Machine node = cluster.getNode(0);
+      node.slowDownExecutor("checkpoint-write", 300 * MILLISECOND);
+      writeUntil(cluster, () -> hasCheckpoint(cluster, 3));
+      long snapshotId = node.getServedSnapshotId();
+
+      writeUntil(cluster, () -> hasCheckpoint(cluster, 7));
+
+      String key = cluster.simulation.storage.list("checkpoints/7/").getFirst();
+      assertThat(SnapshotKeys.parse(key)).isGreaterThanOrEqualTo(snapshotId);
+    }
+  }
+
+  private static boolean hasCheckpoint(ScriptedCluster cluster, int shardId) {
+    return !cluster.simulation.storage.list("checkpoints/" + shardId + "/").isEmpty();
   }
 
   /** The lake then has checkpoints of all shards and buckets. */

@@ -1,5 +1,6 @@
 package io.snaproll.rollup.replica;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.snaproll.cluster.LogFollower;
 import io.snaproll.cluster.OwnMembership;
@@ -19,6 +20,7 @@ import io.snaproll.runtime.FailureLog;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -114,20 +116,31 @@ public final class Checkpointer {
       failureLog.report("list the shard checkpoints", e);
       return;
     }
-    long snapshotId = replicator.getServed().snapshotId();
-    // The shards may lag the log, whose later rows still need a checkpoint.
-    Snapshot snapshot = log.getState().findSnapshot(snapshotId);
-    long servedRowCount = snapshot == null ? UNKNOWN_ROW_COUNT : snapshot.totalRowCount();
-    // A round keeps no shard but the current one, because a spill or a restore may replace them
-    // all.
-    for (int shardId : replicator.getServed().shardIds().stream().toArray()) {
-      Shard shard = replicator.getServed().findShard(shardId);
-      if (shard != null
-          && shard.snapshotId() >= snapshotId
-          && isWriter(shardId)
-          && !Thread.currentThread().isInterrupted()) {
-        visitShard(shard, snapshotId, servedRowCount);
-      }
+    // A restore replays from the oldest checkpoint of any shard.
+    Map<Integer, Long> checkpointIds =
+        Maps.toMap(
+            replicator.getServed().shardIds().stream().boxed().toList(),
+            shardId -> checkpoints.getIds(shardId).last());
+    checkpointIds.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .forEach(entry -> visitServedShard(entry.getKey()));
+  }
+
+  /**
+   * A round keeps no shard but the current one, because a spill or a restore may replace them all.
+   * It keeps no snapshot either, because a large lake's round takes long.
+   */
+  private void visitServedShard(int shardId) {
+    ServedShards served = replicator.getServed();
+    Shard shard = served.findShard(shardId);
+    long snapshotId = served.snapshotId();
+    if (shard != null
+        && shard.snapshotId() >= snapshotId
+        && isWriter(shardId)
+        && !Thread.currentThread().isInterrupted()) {
+      // The shards may lag the log, whose later rows still need a checkpoint.
+      Snapshot snapshot = log.getState().findSnapshot(snapshotId);
+      visitShard(shard, snapshotId, snapshot == null ? UNKNOWN_ROW_COUNT : snapshot.totalRowCount());
     }
   }
 
