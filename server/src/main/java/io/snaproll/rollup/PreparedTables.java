@@ -92,6 +92,10 @@ public final class PreparedTables {
     return mapped;
   }
 
+  boolean hasLoadedTables() {
+    return !loadedTables.isEmpty();
+  }
+
   @Nullable TableReplacement findLoadedTable(TableLayout layout) {
     return loadedTables.get(layout.tableId());
   }

@@ -34,7 +34,8 @@ public final class ShardEviction {
         snapshotId);
     shard.updateSchema(schema);
     shard.release(snapshotId, heldSnapshotIds, maxCopiedBytes);
-    for (Table table : shard.listTables()) {
+    // A small mapped table has no object of its own, and so is not listed.
+    for (Table table : prepared.hasLoadedTables() ? shard.openTables(shard.snapshotId()) : shard.listTables()) {
       TableReplacement loaded = prepared.findLoadedTable(table.layout());
       if (loaded != null && tryCopyChanges(shard, table, loaded, maxCopiedBytes)) {
         shard.replaceTable(table.layout(), loaded.getTable());

@@ -38,15 +38,24 @@ public final class TableResidency {
 
   /** Returns the loads whose cost the recent reads of {@code shard} have already paid. */
   public static List<Load> selectLoads(Shard shard, long maxHeapBytes) {
+    return selectLoads(shard, maxHeapBytes / 100 * LOADED_PERCENT, true);
+  }
+
+  /** Returns the loads of a shard that has just been mapped: all that fit, read or not. */
+  public static List<Load> selectFirstLoads(Shard shard, long maxHeapBytes) {
+    return selectLoads(shard, maxHeapBytes, false);
+  }
+
+  private static List<Load> selectLoads(Shard shard, long maxHeapBytes, boolean requiresReads) {
     List<Candidate> candidates = new ArrayList<>();
-    for (Table table : shard.listTables()) {
+    for (Table table : requiresReads ? shard.listTables() : shard.openTables(shard.snapshotId())) {
       List<SegmentTable> layers = table.listLayers();
       long readCount = shard.getReadCount(table.layout());
       if (!layers.isEmpty()
-          && readCount * CELLS_PER_READ
-              > layers.stream().mapToLong(SegmentTable::cellCount).sum()) {
+          && (!requiresReads || readCount * CELLS_PER_READ
+              > layers.stream().mapToLong(SegmentTable::cellCount).sum())) {
         long sizeBytes = ShardLoader.estimateHeapBytes(table.layout(), layers);
-        candidates.add(new Candidate(table, Table.OBJECT_BYTES + sizeBytes, readCount));
+        candidates.add(new Candidate(table, Table.OBJECT_BYTES + sizeBytes, readCount + 1));
       }
     }
     if (candidates.isEmpty()) {
@@ -56,7 +65,7 @@ public final class TableResidency {
       long sizeBytes = table.dictionary().estimateSizeBytes() + table.cells().estimatePageBytes();
       candidates.add(createResident(shard, table, Table.OBJECT_BYTES + sizeBytes));
     }
-    return selectFitting(candidates, maxHeapBytes / 100 * LOADED_PERCENT).stream()
+    return selectFitting(candidates, maxHeapBytes).stream()
         .filter(candidate -> !candidate.table.listLayers().isEmpty())
         .map(candidate -> new Load(candidate.table.layout().tableId(), candidate.sizeBytes))
         .toList();

@@ -95,6 +95,26 @@ class EmptyDiskScenarioTest {
   }
 
   @ScriptedTest
+  void restartedNodeCopiesItsTablesToTheHeapWithoutASecondReplay(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 5_000)) {
+      Machine node = cluster.getNode(0);
+      cluster.simulation.writes.sendDenseRequest(node, 240, _ -> {});
+      cluster.scheduler.runFor(40 * SECOND);
+      cluster.commitRequest(node);
+      cluster.scheduler.runFor(10 * SECOND);
+      node.setRollupHeapBytes(600_000);
+      cluster.restartNode(node);
+      long mappedBytes = node.measureRollupHeapBytes();
+      node.stallExecutor("restore-apply");
+
+      writeFor(cluster, 5 * SECOND);
+
+      assertThat(node.measureRollupHeapBytes()).isGreaterThan(mappedBytes + 40_000);
+      assertCurrentAnswer(cluster, node);
+    }
+  }
+
+  @ScriptedTest
   void slowRoundOfCheckpointsTakesEachShardAtItsNewestSnapshot(long seed) {
     try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 60_000)) {
       Machine node = cluster.getNode(0);

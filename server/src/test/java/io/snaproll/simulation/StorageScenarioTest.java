@@ -231,7 +231,9 @@ class StorageScenarioTest {
       node.crash();
       node.start();
       cluster.waitUntil("the node serves the mapped tables", node::isReady);
-      node.stallExecutor("restore");
+      // The first load of each shard, which needs no reads, then fails.
+      node.cutStore(cluster.scheduler.getNowMicros() + 12 * SECOND);
+      cluster.scheduler.runFor(15 * SECOND);
       for (int i = 0; i < 40; i++) {
         cluster.commitRequest(node);
       }

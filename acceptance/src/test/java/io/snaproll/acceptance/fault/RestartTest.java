@@ -56,7 +56,7 @@ class RestartTest {
           () -> {
             commitAndCheckOrder(node);
             String log = node.readLog().substring(logOffset);
-            return countLines(log, "FINISH_COPY") == 2 && log.contains("Warmed up");
+            return log.contains("Copying the last of the mapped shards") && log.contains("Warmed up");
           });
       assertThat(node.readLog()).containsPattern("\"answered_count\":\\d+,\"refused_count\":0");
 
@@ -79,10 +79,6 @@ class RestartTest {
         querySellerTotal(node.getClient(), 1, "min_snapshot=" + snapshotId),
         orderCount,
         100L * orderCount);
-  }
-
-  private static long countLines(String log, String text) {
-    return log.lines().filter(line -> line.contains(text)).count();
   }
 
   private static Path findArchive(Node node) throws IOException {

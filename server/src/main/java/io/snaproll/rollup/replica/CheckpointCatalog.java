@@ -105,13 +105,12 @@ public final class CheckpointCatalog {
   void loadAll(
       BitSet shardIds,
       long targetId,
-      Executor executor,
       ShardFactory factory,
       Consumer<List<Shard>> callback) {
     AtomicReferenceArray<@Nullable Shard> shards = new AtomicReferenceArray<>(shardIds.length());
     AtomicInteger remainingCount = new AtomicInteger(shardIds.cardinality());
     for (int shardId : shardIds.stream().toArray()) {
-      executor.execute(
+      ioExecutor.execute(
           () -> {
             shards.set(shardId, tryLoad(shardId, targetId, factory));
             if (remainingCount.decrementAndGet() == 0) {

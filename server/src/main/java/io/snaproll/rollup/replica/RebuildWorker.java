@@ -124,7 +124,6 @@ final class RebuildWorker {
         catalog.loadAll(
             missingIds,
             task.snapshotId(),
-            catalog::executeIo,
             this::mapShard,
             shards -> executor.execute(() -> startReplay(shards)));
       }

@@ -20,6 +20,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -41,7 +42,7 @@ final class ShardEvictor {
   private static final long RETRY_DELAY_MILLIS = 1_000;
   private static final long READ_HALF_LIFE_MILLIS = 60_000;
 
-  /** Bounds the work for a table that does not stay. A restore's own copy gets this time too. */
+  /** Bounds the work for a table that does not stay. A shard's first load gets this time too. */
   private static final long MIN_LOAD_INTERVAL_MILLIS = 30_000;
 
   /** {@code tables} is null after a failure. */
@@ -154,13 +155,36 @@ final class ShardEvictor {
       updateReservation();
       waitsForCheckpoint = memory.mustWaitForCheckpoint();
       startEvictions();
-      startLoad(nowMillis);
+      startDueLoad(nowMillis);
       boolean wasFull = full;
       full = waitsForCheckpoint || (!preparing.isEmpty() && memory.isFull());
       if (wasFull && !full) {
         wakeReplay.run();
       }
     }
+  }
+
+  /**
+   * Takes the next shard out of {@code uncopiedShardIds} unless a load is running, and copies as
+   * many of its mapped tables as fit. That has normal priority, or the slower reads of those tables
+   * would starve it.
+   */
+  void loadNextShard(BitSet uncopiedShardIds) {
+    for (int index = 0; index < shards.size() && loadingIndex < 0; index++) {
+      Shard shard = shards.get(index);
+      if (uncopiedShardIds.get(shard.shardId()) && !preparing.get(index)) {
+        uncopiedShardIds.clear(shard.shardId());
+        startLoad(
+            index,
+            TableResidency.selectFirstLoads(shard, memory.computeShardShareBytes(0)),
+            memory.getEvictionExecutor());
+      }
+    }
+  }
+
+  /** Returns the id of the shard whose tables are being copied, or -1. */
+  int getLoadingShardId() {
+    return loadingIndex < 0 ? -1 : shards.get(loadingIndex).shardId();
   }
 
   void close() {
@@ -227,20 +251,23 @@ final class ShardEvictor {
     reservation.setSizeBytes(combinedBytes + loadingBytes + getHeapBytes());
   }
 
-  private void startLoad(long nowMillis) {
-    for (int i = 0; i < shards.size() && loadingIndex < 0; i++) {
-      int index = i;
+  private void startDueLoad(long nowMillis) {
+    for (int index = 0; index < shards.size() && loadingIndex < 0; index++) {
       List<TableResidency.Load> loads =
           preparing.get(index) || nowMillis < nextLoadMillis[index]
               ? List.of()
               : TableResidency.selectLoads(shards.get(index), memory.computeShardShareBytes(0));
-      long sizeBytes = PreparedTables.computeMaxBytes(loads);
-      if (!loads.isEmpty() && sizeBytes <= memory.computeFreeBytes()) {
-        loadingIndex = index;
-        loadingBytes = sizeBytes;
-        updateReservation();
-        memory.getLoadExecutor().execute(() -> prepareEviction(index, loads));
-      }
+      startLoad(index, loads, memory.getLoadExecutor());
+    }
+  }
+
+  private void startLoad(int index, List<TableResidency.Load> loads, Executor executor) {
+    long sizeBytes = PreparedTables.computeMaxBytes(loads);
+    if (!loads.isEmpty() && sizeBytes <= memory.computeFreeBytes()) {
+      loadingIndex = index;
+      loadingBytes = sizeBytes;
+      updateReservation();
+      executor.execute(() -> prepareEviction(index, loads));
     }
   }
 

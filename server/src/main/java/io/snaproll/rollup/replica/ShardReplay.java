@@ -241,6 +241,17 @@ public final class ShardReplay {
         shardsById, shardIds, combinedTotals, slices, snapshotId, commitTimeMillis);
   }
 
+  /** See {@link ShardEvictor#loadNextShard}. */
+  void loadNextShard(BitSet uncopiedShardIds) {
+    if (!applying && spills.isEmpty()) {
+      evictor.loadNextShard(uncopiedShardIds);
+    }
+  }
+
+  int getLoadingShardId() {
+    return evictor.getLoadingShardId();
+  }
+
   /** Schedules an attempt to advance, from any thread. */
   void wake() {
     trigger.fire();

@@ -25,6 +25,8 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the shards that the placement assigns to this node at the end of the log, and publishes
@@ -34,8 +36,8 @@ import org.jspecify.annotations.Nullable;
  * other nodes nothing. State belongs to the apply executor.
  */
 public final class ShardReplicator implements ShardReplay.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardReplicator.class);
   private static final long RECONCILE_INTERVAL_MILLIS = 100;
-  private static final int SHARDS_PER_COPY = 32;
   private static final long CAUGHT_UP_STALENESS_MILLIS = 1_000;
   private static final long MIN_ANNOUNCE_INTERVAL_MILLIS = 10;
 
@@ -264,8 +266,8 @@ public final class ShardReplicator implements ShardReplay.Listener {
       ShardRestorer restorer = shards.isEmpty() ? foregroundRestorer : backgroundRestorer;
       var mode = shards.isEmpty() ? ShardRestorer.Mode.DEFER_COPY : ShardRestorer.Mode.COPY;
       restorer.restore(missingIds, mode, createRestoreCallback());
-    } else if (!restoring && hasCaughtUp) {
-      copyNextShards(assignedIds);
+    } else if (!restoring && hasCaughtUp && replayPublished) {
+      copyNextShard();
     }
     if (!restoring) {
       restoreUnreachableShards(membership, assignedIds.cardinality());
@@ -305,16 +307,17 @@ public final class ShardReplicator implements ShardReplay.Listener {
     }
   }
 
-  private void copyNextShards(BitSet assignedIds) {
-    BitSet shardIds = new BitSet();
-    uncopiedShardIds.stream()
-        .filter(assignedIds::get)
-        .limit(SHARDS_PER_COPY)
-        .forEach(shardIds::set);
-    if (!shardIds.isEmpty()) {
-      restoring = true;
-      // At a low priority, the slower reads of mapped tables would starve the copy that ends them.
-      foregroundRestorer.restore(shardIds, ShardRestorer.Mode.FINISH_COPY, createRestoreCallback());
+  private void copyNextShard() {
+    ShardReplay current = replay;
+    if (current == null) {
+      return;
+    }
+    uncopiedShardIds.and(served.shardIds());
+    if (!uncopiedShardIds.isEmpty()) {
+      current.loadNextShard(uncopiedShardIds);
+      if (uncopiedShardIds.isEmpty()) {
+        LOG.info("Copying the last of the mapped shards to the heap");
+      }
     }
   }
 
@@ -364,6 +367,9 @@ public final class ShardReplicator implements ShardReplay.Listener {
   private void replaceShards(Collection<Shard> shards) {
     ShardReplay previous = replay;
     if (previous != null) {
+      if (previous.getLoadingShardId() >= 0) {
+        uncopiedShardIds.set(previous.getLoadingShardId());
+      }
       previous.close();
     }
     replayPublished = false;

@@ -32,9 +32,7 @@ final class ShardRestorer {
   enum Mode {
     COPY,
     /** Reads large tables in place, and leaves their shards to {@link #takeDeferredIds}. */
-    DEFER_COPY,
-    /** Copies on one thread, for shards that are in service meanwhile. */
-    FINISH_COPY
+    DEFER_COPY
   }
 
   private final ShardReplay.Context context;
@@ -75,7 +73,7 @@ final class ShardRestorer {
         Math.min(
             context
                 .memory()
-                .computeShardShareBytes(mode == Mode.FINISH_COPY ? 0 : shardIds.cardinality()),
+                .computeShardShareBytes(shardIds.cardinality()),
             context.memory().computeFreeBytes() / shardIds.cardinality());
     CheckpointCatalog catalog = context.catalog();
     replayedSnapshotId = -1;
@@ -86,7 +84,6 @@ final class ShardRestorer {
             catalog.loadAll(
                 shardIds,
                 context.targetId(),
-                mode == Mode.FINISH_COPY ? executor : catalog::executeIo,
                 (checkpoint, segments) -> loadShard(checkpoint, segments, mode, shareBytes),
                 shards -> {
                   peers.setLoadingShards(false);
