@@ -28,8 +28,7 @@ public final class ChangeFeed {
   /** Shards read the changes of every stage. */
   static final int LAST_STAGE = Integer.MAX_VALUE;
 
-  /** A replay has one read in flight for each bucket, and waits for all of them. */
-  private static final int READ_THREAD_COUNT = 36;
+  private static final int READ_THREAD_COUNT = 12;
 
   private static final int MIN_READ_THREAD_COUNT = 2;
 

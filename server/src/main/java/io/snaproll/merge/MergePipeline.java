@@ -1,6 +1,5 @@
 package io.snaproll.merge;
 
-import io.snaproll.lake.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -120,8 +119,7 @@ final class MergePipeline {
         && context.getNowMillis() < createMillis + MAX_START_DELAY_MILLIS) {
       return;
     }
-    boolean hasOtherWork = !isNodeStarting || context.self().hasRole(Member.Role.SERVE);
-    if (!live && hasOtherWork && !hasUnfinishedMerge() && awaitDownloads()) {
+    if (!live && !hasUnfinishedMerge() && awaitDownloads()) {
       return;
     }
     MergeContext.Workers workers =

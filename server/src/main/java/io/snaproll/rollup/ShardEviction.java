@@ -35,7 +35,8 @@ public final class ShardEviction {
     shard.updateSchema(schema);
     shard.release(snapshotId, heldSnapshotIds, maxCopiedBytes);
     // A small mapped table has no object of its own, and so is not listed.
-    for (Table table : prepared.hasLoadedTables() ? shard.openTables(shard.snapshotId()) : shard.listTables()) {
+    for (Table table :
+        prepared.hasLoadedTables() ? shard.openTables(shard.snapshotId()) : shard.listTables()) {
       TableReplacement loaded = prepared.findLoadedTable(table.layout());
       if (loaded != null && tryCopyChanges(shard, table, loaded, maxCopiedBytes)) {
         shard.replaceTable(table.layout(), loaded.getTable());

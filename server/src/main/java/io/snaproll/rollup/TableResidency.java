@@ -52,8 +52,9 @@ public final class TableResidency {
       List<SegmentTable> layers = table.listLayers();
       long readCount = shard.getReadCount(table.layout());
       if (!layers.isEmpty()
-          && (!requiresReads || readCount * CELLS_PER_READ
-              > layers.stream().mapToLong(SegmentTable::cellCount).sum())) {
+          && (!requiresReads
+              || readCount * CELLS_PER_READ
+                  > layers.stream().mapToLong(SegmentTable::cellCount).sum())) {
         long sizeBytes = ShardLoader.estimateHeapBytes(table.layout(), layers);
         candidates.add(new Candidate(table, Table.OBJECT_BYTES + sizeBytes, readCount + 1));
       }

@@ -28,6 +28,7 @@ final class TransferPacer {
   private static final long INITIAL_WINDOW_BYTES = 2 * MIN_WINDOW_BYTES;
   private static final long MAX_WINDOW_BYTES = 1 << 30;
   private static final int GROWTH_DIVISOR = 8;
+  private static final int MAX_GROWTH_PER_SAMPLE_DIVISOR = 4;
   private static final double MAX_DELAYED_FRACTION_FOR_GROWTH = 0.2;
   private static final double MIN_DELAYED_FRACTION_FOR_DECREASE = 0.5;
   private static final long DECREASE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
@@ -59,6 +60,11 @@ final class TransferPacer {
   private volatile long windowBytes = INITIAL_WINDOW_BYTES;
   private volatile boolean idle = true;
   private int runningCount;
+  private long sampleCount;
+
+  /** The window grows no further until another live read has shown its effect. */
+  private long growthLimitBytes;
+
   private long decreaseNanos;
   private long completionNanos;
 
@@ -119,6 +125,11 @@ final class TransferPacer {
   private synchronized void finishRequest(RequestQueue queue, long costBytes) {
     completionNanos = clockNanos.getAsLong();
     double delayedFraction = latency.getDelayedFraction();
+    if (latency.getSampleCount() != sampleCount) {
+      sampleCount = latency.getSampleCount();
+      growthLimitBytes =
+          Math.min(MAX_WINDOW_BYTES, windowBytes + windowBytes / MAX_GROWTH_PER_SAMPLE_DIVISOR);
+    }
     if (!latency.hasLiveTraffic()) {
       windowBytes = INITIAL_WINDOW_BYTES;
     } else if (delayedFraction > MIN_DELAYED_FRACTION_FOR_DECREASE
@@ -127,7 +138,7 @@ final class TransferPacer {
       windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes / 2);
     } else if (delayedFraction < MAX_DELAYED_FRACTION_FOR_GROWTH
         && !queue.waitingThreads.isEmpty()) {
-      windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + costBytes / GROWTH_DIVISOR);
+      windowBytes = Math.min(growthLimitBytes, windowBytes + costBytes / GROWTH_DIVISOR);
     }
     queue.inFlightBytes -= costBytes;
     idle = --runningCount == 0;

@@ -7,6 +7,7 @@ import static io.snaproll.simulation.ScriptedCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.cluster.Peers;
+import io.snaproll.lake.Member.Role;
 import io.snaproll.lake.SnapshotKeys;
 import java.util.HashSet;
 import java.util.Set;
@@ -69,6 +70,22 @@ class EmptyDiskScenarioTest {
       wipeNode(cluster, wiped);
       cluster.getNode(0).interceptReads(key -> key.startsWith("data/") ? 3 * SECOND : 0);
       cluster.getNode(1).interceptReads(key -> key.startsWith("data/") ? 3 * SECOND : 0);
+
+      writeUntil(cluster, () -> hasWholeIndexes(wiped));
+
+      assertThat(cluster.scheduler.getCoverageCounts())
+          .doesNotContainKey(Coverage.LAZY_INDEX_LOOKUP);
+    }
+  }
+
+  @ScriptedTest
+  void nodeThatOnlyMergesAwaitsItsDownloadToo(long seed) {
+    try (ScriptedCluster cluster = createCluster(seed)) {
+      Machine wiped = cluster.addNode(Role.MERGE);
+      cluster.waitUntil("the node has its indexes", () -> hasWholeIndexes(wiped));
+      cluster.scheduler.getCoverageCounts().clear();
+      wiped.interceptReads(key -> isRun(key) ? 300 * MILLISECOND : 0);
+      wipeNode(cluster, wiped);
 
       writeUntil(cluster, () -> hasWholeIndexes(wiped));
 

@@ -113,6 +113,41 @@ class TransferPacerTest {
     assertThat(pacer.getWindowBytes()).isGreaterThan(MIN_WINDOW_BYTES);
   }
 
+  @Test
+  void quietNodeYieldsWhenItsPollsAreDelayed() throws Exception {
+    recordPolls(20, 40);
+    Transfer running = new Transfer(Kind.DOWNLOAD);
+    recordPolls(3, 120);
+    assertThat(latency.getDelayedFraction()).isZero();
+    recordPolls(2, 600);
+
+    running.finishRequest();
+
+    assertThat(pacer.getWindowBytes()).isEqualTo(MIN_WINDOW_BYTES);
+  }
+
+  @Test
+  void windowGrowsByAQuarterAtMostBetweenTwoLiveReads() throws Exception {
+    recordPolls(20, 40);
+    Transfer running = new Transfer(Kind.DOWNLOAD);
+    for (int i = 0; i < 3; i++) {
+      Transfer waiting = new Transfer(Kind.DOWNLOAD);
+      running.finishRequest();
+      running = waiting;
+      waitUntil(() -> waiting.started, Duration.ofMinutes(1));
+    }
+
+    assertThat(pacer.getWindowBytes()).isEqualTo(5 << 20);
+  }
+
+  private void recordPolls(int count, long durationMillis) {
+    for (int i = 0; i < count; i++) {
+      nowNanos.addAndGet(MILLISECONDS.toNanos(250));
+      latency.recordStart();
+      latency.recordDuration(MILLISECONDS.toNanos(durationMillis), !pacer.canYield());
+    }
+  }
+
   /** Takes 100 ms. */
   private void recordLiveReads(long durationMillis) {
     for (int i = 0; i < 100; i++) {

@@ -9,7 +9,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,15 +39,15 @@ final class ChainDownloader {
   private final long targetId;
   private final Executor executor;
 
-  ChainDownloader(
-      ShardReplay.Context context, BiFunction<String, Integer, Executor> executorFactory) {
+  ChainDownloader(ShardReplay.Context context) {
     environment = context.environment();
     catalog = context.catalog();
     targetId = context.targetId();
     int threadCount =
         Math.clamp(
             environment.heapBytes() / HEAP_BYTES_PER_THREAD, MIN_THREAD_COUNT, MAX_THREAD_COUNT);
-    executor = executorFactory.apply("segment-download", threadCount);
+    // The requests of background threads are paced, which protects the commits of all nodes.
+    executor = environment.createBackgroundExecutor("segment-download", threadCount);
   }
 
   /**

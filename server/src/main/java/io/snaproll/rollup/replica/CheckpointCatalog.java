@@ -103,10 +103,7 @@ public final class CheckpointCatalog {
 
   /** Loads the restore point of each shard and passes on those that could be loaded. */
   void loadAll(
-      BitSet shardIds,
-      long targetId,
-      ShardFactory factory,
-      Consumer<List<Shard>> callback) {
+      BitSet shardIds, long targetId, ShardFactory factory, Consumer<List<Shard>> callback) {
     AtomicReferenceArray<@Nullable Shard> shards = new AtomicReferenceArray<>(shardIds.length());
     AtomicInteger remainingCount = new AtomicInteger(shardIds.cardinality());
     for (int shardId : shardIds.stream().toArray()) {

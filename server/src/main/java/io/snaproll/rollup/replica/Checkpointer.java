@@ -140,7 +140,8 @@ public final class Checkpointer {
         && !Thread.currentThread().isInterrupted()) {
       // The shards may lag the log, whose later rows still need a checkpoint.
       Snapshot snapshot = log.getState().findSnapshot(snapshotId);
-      visitShard(shard, snapshotId, snapshot == null ? UNKNOWN_ROW_COUNT : snapshot.totalRowCount());
+      visitShard(
+          shard, snapshotId, snapshot == null ? UNKNOWN_ROW_COUNT : snapshot.totalRowCount());
     }
   }
 

@@ -218,8 +218,12 @@ public final class ShardReplicator implements ShardReplay.Listener {
     long nowMillis = environment.monotonicMillis();
     if (pipeline.findServedSnapshotId(_ -> true) >= 0) {
       lastServedMillis = nowMillis;
+      return true;
     }
-    return nowMillis - lastServedMillis < OUTAGE_TIMEOUT_MILLIS;
+    return nowMillis - lastServedMillis < OUTAGE_TIMEOUT_MILLIS
+        && !log.getState().getMembership().listMembers(Member.Role.SERVE).stream()
+            .map(peers::resolveProcess)
+            .allMatch(peers::isLive);
   }
 
   private boolean isCurrent(long snapshotId) {

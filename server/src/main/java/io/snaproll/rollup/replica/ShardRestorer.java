@@ -58,7 +58,7 @@ final class ShardRestorer {
     this.context = context;
     this.canHandOver = canHandOver;
     this.mayAwaitDownload = mayAwaitDownload;
-    downloader = new ChainDownloader(context, executorFactory);
+    downloader = new ChainDownloader(context);
     environment = context.environment();
     lake = context.lake();
     peers = context.peers();
@@ -71,9 +71,7 @@ final class ShardRestorer {
   void restore(BitSet shardIds, Mode mode, Consumer<List<Shard>> callback) {
     long shareBytes =
         Math.min(
-            context
-                .memory()
-                .computeShardShareBytes(shardIds.cardinality()),
+            context.memory().computeShardShareBytes(shardIds.cardinality()),
             context.memory().computeFreeBytes() / shardIds.cardinality());
     CheckpointCatalog catalog = context.catalog();
     replayedSnapshotId = -1;
