@@ -126,7 +126,9 @@ public final class ScanPool {
         ? runLongScan(context, work)
         : run(
             isScan,
-            queries.getFirst().options().csv() ? MAX_EXPORT_QUEUE_MILLIS : MAX_LONG_QUEUE_MILLIS,
+            !queries.isEmpty() && queries.getFirst().options().csv()
+                ? MAX_EXPORT_QUEUE_MILLIS
+                : MAX_LONG_QUEUE_MILLIS,
             context,
             work);
   }
