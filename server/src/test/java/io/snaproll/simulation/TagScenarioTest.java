@@ -6,12 +6,20 @@ import static io.snaproll.simulation.Scheduler.SECOND;
 import static io.snaproll.simulation.ScriptedCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.access.Caller;
 import io.snaproll.cluster.Cluster;
+import io.snaproll.common.RequestException;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Rebuilds;
+import io.snaproll.query.coordinate.Answer;
+import io.snaproll.query.plan.Query;
+import io.snaproll.runtime.MemoryPool;
+import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Tags of expired snapshots, and of views that were dropped since. */
 class TagScenarioTest {
@@ -32,6 +40,36 @@ class TagScenarioTest {
           "the shards have dropped the view", () -> node.getServedSnapshotId() >= laterId);
 
       cluster.readAnswer(node, createRequest(VIEW_NAME, 0, snapshotId));
+    }
+  }
+
+  @ScriptedTest
+  void readWhoseTagIsDeletedAfterItWasParsedNamesTheTag(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 5_000)) {
+      Machine node = cluster.getNode(0);
+      cluster.commitCommand(node, new Command.CreateTag("close", cluster.commitRequest(node)));
+      dropView(cluster);
+      CompletableFuture<Query> parsed = new CompletableFuture<>();
+      node.<Query>call(
+          (process, _) ->
+              CompletableFuture.completedFuture(
+                  process.getServe().parse(Caller.LOCAL, VIEW_NAME + "?tag=close")),
+          (query, _) -> parsed.complete(query));
+      Query query = cluster.awaitResult(parsed);
+      cluster.commitCommand(node, new Command.DeleteTag("close"));
+
+      CompletableFuture<RequestException> refusal = new CompletableFuture<>();
+      node.<Answer>call(
+          (process, loop) -> {
+            Cluster parts = process.getCluster();
+            var context =
+                new RequestContext(
+                    parts.environment(), parts.memory(), MemoryPool.QUERIES, "client");
+            return process.getServe().read(List.of(query), query.options(), loop, context);
+          },
+          (_, failure) -> refusal.complete(failure));
+
+      assertThat(cluster.awaitResult(refusal).detail()).isEqualTo("tag=close does not exist");
     }
   }
 

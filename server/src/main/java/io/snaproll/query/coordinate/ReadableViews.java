@@ -136,7 +136,12 @@ final class ReadableViews {
    * may change meanwhile.
    */
   ReadOptions restrict(List<Query> queries, ReadOptions options) {
-    checkReadable(queries, options.findFixedSnapshotId(log.getState()));
+    long snapshotId = options.findFixedSnapshotId(log.getState());
+    // The tag was deleted after the queries were parsed, and the selection will say so.
+    if (options.tag().isPresent() && snapshotId == Long.MAX_VALUE) {
+      return options;
+    }
+    checkReadable(queries, snapshotId);
     long minSnapshot = options.minSnapshot();
     for (Query query : queries) {
       minSnapshot =
