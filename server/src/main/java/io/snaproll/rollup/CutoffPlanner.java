@@ -24,11 +24,31 @@ final class CutoffPlanner {
    */
   static boolean tryPlanCutoffs(
       RankedSources sources, long[] cutoffs, long threshold, long maxScanCost) {
+    long[] minTerms = cutoffs.clone();
+    if (raiseToMinTerms(sources, minTerms, threshold) && sumBounds(minTerms) < threshold) {
+      System.arraycopy(minTerms, 0, cutoffs, 0, cutoffs.length);
+      return true;
+    }
     if (!tryLowerCutoffs(sources, cutoffs, threshold, maxScanCost)) {
       return false;
     }
     raiseCutoffs(sources, cutoffs, (threshold - sumBounds(cutoffs)) / 2);
     return true;
+  }
+
+  /**
+   * Raises each cutoff to the term with which a series misses {@code threshold} even if it has the
+   * highest term of all other sources. Returns whether one has risen.
+   */
+  private static boolean raiseToMinTerms(RankedSources sources, long[] cutoffs, long threshold) {
+    long maxBound = sources.findMaxBound();
+    boolean hasRisen = false;
+    for (int i = 0; i < cutoffs.length && maxBound < Long.MAX_VALUE; i++) {
+      long cutoff = sources.getMaxBound(i) - (maxBound - threshold) - 1;
+      hasRisen |= cutoff > cutoffs[i];
+      cutoffs[i] = Math.max(cutoffs[i], cutoff);
+    }
+    return hasRisen;
   }
 
   /** Returns the sum of the positive {@code bounds}, or Long.MAX_VALUE. */
@@ -80,7 +100,7 @@ final class CutoffPlanner {
     long[] ranges = new long[cutoffs.length];
     long unit = 1;
     for (int i = 0; i < ranges.length; i++) {
-      ranges[i] = Math.max(0, sources.getSource(i).findMaxBound() - cutoffs[i]);
+      ranges[i] = Math.max(0, sources.getMaxBound(i) - cutoffs[i]);
       unit = saturatedAdd(unit, Math.ceilDiv(ranges[i], SHARE_COUNT));
     }
     for (int i = 0; i < ranges.length; i++) {

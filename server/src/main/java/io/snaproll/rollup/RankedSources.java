@@ -10,6 +10,8 @@ import io.snaproll.rollup.segment.RankedTerms;
 import io.snaproll.rollup.segment.SegmentTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,11 @@ final class RankedSources {
   private List<MergedTerms> mergedSources = List.of();
 
   private boolean isMerged;
+
+  /** By source, and their sum. They are read once, because the writer may raise them. */
+  private long[] maxBounds = LongArrays.EMPTY_ARRAY;
+
+  private long maxBound = -1;
 
   RankedSources(TableReader reader, RankingContext context, @Nullable DimensionValue shardValue) {
     this.reader = reader;
@@ -64,11 +71,26 @@ final class RankedSources {
 
   /** Returns a total that no matching series exceeds. */
   long findMaxBound() {
-    long bound = 0;
-    for (RankedTerms source : sources) {
-      bound = saturatedAdd(bound, source.findMaxBound());
+    if (maxBound < 0) {
+      maxBounds = new long[sources.size()];
+      Arrays.setAll(maxBounds, i -> sources.get(i).findMaxBound());
+      maxBound = CutoffPlanner.sumBounds(maxBounds);
     }
-    return bound;
+    return maxBound;
+  }
+
+  /** Returns one source's part of {@link #findMaxBound}. */
+  long getMaxBound(int index) {
+    var _ = findMaxBound();
+    return maxBounds[index];
+  }
+
+  long sumFloors() {
+    long sum = 0;
+    for (RankedTerms source : sources) {
+      sum = saturatedAdd(sum, source.findFloor());
+    }
+    return sum;
   }
 
   /** Returns the cost of scans above which {@link CoarseColumns} would be faster. */

@@ -86,7 +86,6 @@ public final class SeriesRanking {
   private final @Nullable RankedSources sources;
 
   private final IntArrayList takenSeries = new IntArrayList();
-  private long maxBound = -1;
 
   /** The lowest threshold for which the leaders were listed. */
   private long leaderThreshold = Long.MAX_VALUE;
@@ -149,10 +148,7 @@ public final class SeriesRanking {
 
   /** Returns a total that no matching series exceeds. */
   public long findMaxBound() {
-    if (maxBound < 0) {
-      maxBound = sources == null ? Long.MAX_VALUE : sources.findMaxBound();
-    }
-    return maxBound;
+    return sources == null ? Long.MAX_VALUE : sources.findMaxBound();
   }
 
   /**
@@ -164,6 +160,10 @@ public final class SeriesRanking {
     }
     leaderThreshold = threshold;
     if (!tryListPlannedTerms(sources, threshold, CutoffPlanner.MAX_CHEAP_SCAN_COST)) {
+      // Leaders that are hardly above their floors would not raise the threshold.
+      if (threshold > 0 && findMaxBound() - sources.sumFloors() < threshold / 4) {
+        return false;
+      }
       for (int i = 0; i < sources.size(); i++) {
         RankedTerms source = sources.getSource(i);
         if (threshold <= 0 && source.estimateScanCost() <= MAX_BLOCK_COUNT_WITHOUT_LEADERS) {
@@ -232,7 +232,7 @@ public final class SeriesRanking {
   }
 
   private boolean isBelow(long threshold) {
-    return threshold > 0 && coversShard && threshold > findMaxBound();
+    return threshold > 0 && threshold > findMaxBound();
   }
 
   /** Returns whether no unlisted series can reach {@code threshold} now. */
