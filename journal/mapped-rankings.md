@@ -1,6 +1,6 @@
 # Rankings and point reads on segments
 
-This continues `top-n.md` and `rollup-storage.md`.
+This continues `top-n.md` and `rollup-storage.md`. `LayeredRanking` has since become part of the one algorithm of `seller-rankings.md`.
 
 ## Problem
 

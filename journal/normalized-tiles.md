@@ -25,7 +25,7 @@ the bound of all other series, nothing else is read. Otherwise it sums one accum
 With it came a selection of the first rows instead of a sort, a comparison of shared values by identity, and a point query that keeps its series instead of selecting them again.
 The four were measured only together.
 
-The selector reads only tables on the heap. With a table in segments, a seller with over 1,024 series still goes to the scan pool.
+The selector read only tables on the heap; `seller-rankings.md` has its replacement.
 
 ## Daily buyers
 
