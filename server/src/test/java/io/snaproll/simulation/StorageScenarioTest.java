@@ -221,6 +221,30 @@ class StorageScenarioTest {
     }
   }
 
+  /** In one of the rounds, the periodic checkpoint ends while an eviction reads its parent. */
+  @Test
+  void slowEvictionKeepsItsChangesAlthoughALaterCheckpointIsWritten() {
+    try (ScriptedCluster cluster = new ScriptedCluster(1, 1, ALL_REPLICAS, 1_000)) {
+      Machine node = cluster.getNode(0);
+      node.setRollupHeapBytes(400_000);
+      cluster.restartNode(node);
+      for (int round = 0; round < 3; round++) {
+        node.slowDownExecutor("shard-evict", 10 * SECOND);
+        for (int i = 0; i < 200 && node.measureRollupHeapBytes() < 350_000; i++) {
+          CompletableFuture<Long> commit = new CompletableFuture<>();
+          cluster.simulation.writes.sendDenseRequest(node, 12 + i % 2, commit::complete);
+          cluster.awaitResult(commit);
+        }
+        cluster.scheduler.runFor(15 * SECOND);
+        node.slowDownExecutor("shard-evict", 0);
+        cluster.scheduler.runFor(50 * SECOND);
+      }
+
+      assertThat(node.getCluster().environment().getJobFailureCount()).isZero();
+      cluster.readAnswer(node, createRequest(VIEW_NAME, cluster.commitRequest(node), null));
+    }
+  }
+
   @ScriptedTest
   void mappedTableReturnsToTheHeapOnlyOnceItIsRead(long seed) {
     try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 5_000)) {
