@@ -264,9 +264,13 @@ class StorageScenarioTest {
       cluster.scheduler.runFor(60 * SECOND);
       long mappedBytes = node.measureRollupHeapBytes();
 
+      node.slowDownExecutor("table-load", 2 * SECOND);
       for (int i = 0; i < 40; i++) {
         cluster.readAnswer(node, createRequest(VIEW_NAME, cluster.commitRequest(node), null));
       }
+      // A load that meets a corrupt line is repeated.
+      node.getDisk().corruptFiles(1);
+      node.slowDownExecutor("table-load", 0);
       cluster.scheduler.runFor(60 * SECOND);
       assertThat(node.measureRollupHeapBytes()).isGreaterThan(mappedBytes + 15_000);
       cluster.readAnswer(node, createRequest(VIEW_NAME, cluster.commitRequest(node), null));

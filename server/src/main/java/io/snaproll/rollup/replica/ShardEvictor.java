@@ -9,6 +9,7 @@ import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.ShardEviction;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.TableResidency;
+import io.snaproll.rollup.segment.MissingExtentException;
 import io.snaproll.rollup.segment.Segment;
 import io.snaproll.rollup.segment.WriteCancelledException;
 import io.snaproll.runtime.Environment;
@@ -203,20 +204,24 @@ final class ShardEvictor {
       int index = (int) Math.floorMod(nextReleaseTurn, turnCount);
       Retention retention = retentions.get();
       if (index < shards.size()) {
-        Shard shard = shards.get(index);
-        // A preparation reads the changes since the checkpoint that was the last when it began.
-        long checkpointId =
-            preparing.get(index) || index == loadingIndex
-                ? shard.oldestSnapshotId()
-                : findLastCheckpointId(shard);
-        shard.release(
-            Math.min(retention.oldestSnapshotId(), checkpointId),
-            listKeptIds(shard, retention),
-            memory.getCopiedBytes());
+        releaseShard(index, retention);
       } else if (combinedTotals != null) {
         combinedTotals.release(retention.oldestSnapshotId(), listHeldIds(retention, _ -> false));
       }
     }
+  }
+
+  private void releaseShard(int index, Retention retention) {
+    Shard shard = shards.get(index);
+    // A preparation reads the changes since the checkpoint that was the last when it began.
+    long checkpointId =
+        preparing.get(index) || index == loadingIndex
+            ? shard.oldestSnapshotId()
+            : findLastCheckpointId(shard);
+    shard.release(
+        Math.min(retention.oldestSnapshotId(), checkpointId),
+        listKeptIds(shard, retention),
+        memory.getCopiedBytes());
   }
 
   private long findLastCheckpointId(Shard shard) {
@@ -315,6 +320,9 @@ final class ShardEvictor {
           listKeptIds(shard, retentions.get()),
           memory.computeShardShareBytes(0),
           memory.getCopiedBytes());
+    } else {
+      // The next attempt may start at once, and would suspend the releases again.
+      releaseShard(prepared.shardIndex, retentions.get());
     }
     sizesBytes[prepared.shardIndex] = shard.estimateSizeBytes();
   }
@@ -342,7 +350,7 @@ final class ShardEvictor {
       LOG.atDebug()
           .addKeyValue("shard_id", shard.shardId())
           .log("The replay of an eviction has ended");
-    } catch (IOException | SnapshotUnavailableException e) {
+    } catch (IOException | MissingExtentException | SnapshotUnavailableException e) {
       environment.recordJobFailure();
       LOG.atWarn()
           .addKeyValue("shard_id", shard.shardId())
