@@ -9,6 +9,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.util.Objects.requireNonNull;
 
 import io.snaproll.merge.index.Run.Extent;
+import io.snaproll.runtime.MemoryAdvice;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
@@ -41,15 +42,12 @@ final class RunMapping implements AutoCloseable {
   private static final int PROT_READ = 1;
   private static final int MAP_SHARED = 1;
   private static final long MAP_FAILED = -1;
-  private static final int MADV_RANDOM = 1;
 
   private static final MethodHandle MMAP =
       link(
           "mmap",
           FunctionDescriptor.of(
               ADDRESS, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
-  private static final MethodHandle MADVISE =
-      link("madvise", FunctionDescriptor.ofVoid(ADDRESS, JAVA_LONG, JAVA_INT));
   private static final MethodHandle MUNMAP =
       link("munmap", FunctionDescriptor.ofVoid(ADDRESS, JAVA_LONG));
 
@@ -133,8 +131,9 @@ final class RunMapping implements AutoCloseable {
       if (start.address() == MAP_FAILED) {
         return null;
       }
-      MADVISE.invokeExact(start, sizeBytes, MADV_RANDOM);
-      return start.reinterpret(sizeBytes);
+      MemorySegment mapped = start.reinterpret(sizeBytes);
+      MemoryAdvice.disableReadahead(mapped);
+      return mapped;
     } catch (Throwable e) {
       throw createCallFailure(e);
     }

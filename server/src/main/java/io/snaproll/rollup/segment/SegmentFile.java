@@ -7,6 +7,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.snaproll.common.CorruptDataException;
+import io.snaproll.runtime.MemoryAdvice;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.foreign.MemorySegment;
@@ -30,7 +31,8 @@ import java.util.stream.LongStream;
  *
  * <p>An event loop does not wait for the disk either: it gets a {@link PageFaultException} for a
  * line outside the page cache. That check is a system call, so its result is kept until {@link
- * #expireResidency}. Thread-safe.
+ * #expireResidency}. Other threads read a whole extent from the disk, and no more: the kernel's
+ * readahead would evict what is read often. Thread-safe.
  */
 final class SegmentFile {
   private static final int EXTENT_LINE_COUNT = 1024;
@@ -52,7 +54,7 @@ final class SegmentFile {
 
   private final AtomicInteger loadedCount = new AtomicInteger();
 
-  /** By extent, whether it was wholly in the page cache. A hint, without synchronization. */
+  /** By extent, whether it was in the page cache or on its way. A hint, without synchronization. */
   private final boolean[] residentFlags;
 
   SegmentFile(String key, Path path, MemorySegment memory, SegmentOrigin origin) {
@@ -62,6 +64,7 @@ final class SegmentFile {
     keyHash = Lines.hashKey(key);
     loadedFlags = new AtomicIntegerArray((int) Math.ceilDiv(contentBytes(), EXTENT_CONTENT_BYTES));
     residentFlags = new boolean[loadedFlags.length()];
+    MemoryAdvice.disableReadahead(memory);
   }
 
   Path getPath() {
@@ -170,7 +173,12 @@ final class SegmentFile {
   /** Two threads may fetch one extent at once; both write the same bytes. */
   void loadRange(long start, long end) throws IOException {
     int endIndex = (int) Math.ceilDiv(end, EXTENT_CONTENT_BYTES);
+    int prefetchEndIndex = 0;
     for (int from = (int) (start / EXTENT_CONTENT_BYTES); from < endIndex && !isComplete(); ) {
+      if (from >= prefetchEndIndex && loadedFlags.get(from) == 0) {
+        prefetchEndIndex = Math.min(endIndex, from + MAX_FETCHED_EXTENT_COUNT);
+        prefetchExtents(from, prefetchEndIndex);
+      }
       int to = from;
       while (to < endIndex && to - from < MAX_FETCHED_EXTENT_COUNT && !verifyExtent(to)) {
         to++;
@@ -183,16 +191,19 @@ final class SegmentFile {
   }
 
   void checkResident(long firstLine, long lastLine) {
-    if (Thread.currentThread() instanceof FastThreadLocalThread) {
-      for (int i = (int) (firstLine / EXTENT_LINE_COUNT); i <= lastLine / EXTENT_LINE_COUNT; i++) {
-        if (!residentFlags[i]) {
-          probeExtent(i, firstLine, lastLine);
-        }
+    for (int i = (int) (firstLine / EXTENT_LINE_COUNT); i <= lastLine / EXTENT_LINE_COUNT; i++) {
+      if (!residentFlags[i]) {
+        probeExtent(i, firstLine, lastLine);
       }
     }
   }
 
   private void probeExtent(int index, long firstLine, long lastLine) {
+    if (!(Thread.currentThread() instanceof FastThreadLocalThread)) {
+      prefetchExtents(index, index + 1);
+      residentFlags[index] = true;
+      return;
+    }
     residentFlags[index] = isResident(getFirstLine(index), getFirstLine(index + 1));
     if (!residentFlags[index] && !isResident(firstLine, lastLine + 1)) {
       throw new PageFaultException(
@@ -201,7 +212,15 @@ final class SegmentFile {
   }
 
   private boolean isResident(long fromLine, long toLine) {
-    return memory.asSlice(fromLine * STORED_BYTES, (toLine - fromLine) * STORED_BYTES).isLoaded();
+    return sliceLines(fromLine, toLine).isLoaded();
+  }
+
+  private void prefetchExtents(int from, int to) {
+    MemoryAdvice.prefetchRange(sliceLines(getFirstLine(from), getFirstLine(to)));
+  }
+
+  private MemorySegment sliceLines(long fromLine, long toLine) {
+    return memory.asSlice(fromLine * STORED_BYTES, (toLine - fromLine) * STORED_BYTES);
   }
 
   private void fetchExtents(int from, int to) throws IOException {
