@@ -102,6 +102,7 @@ These files record the key design decisions: the problem, the options with their
 - [Rollups in immutable segments](rollup-storage.md)
 - [Exact top N without reading every seller](top-n.md)
 - [One ranking for the heap and segments](seller-rankings.md)
+- [Tiles, evictions and checkpoints on a large history](evicted-tables.md)
 - [From the socket to the shards](serving-path.md)
 - [From cells to bytes, and the wide cases](point-queries.md)
 - [What a tile costs between its text and its JSON](tile-cost.md)
