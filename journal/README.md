@@ -64,6 +64,7 @@ These files record the key design decisions: the problem, the options with their
 - [Summed changes in bounded chunks](change-chunks.md)
 - [Splitting key buckets](bucket-splits.md)
 - [Merging while the key index downloads](lazy-restore.md)
+- [A restore of 80 to 400 million events](restore-at-size.md)
 
 ## Views and operators
 

@@ -2,6 +2,7 @@ package io.snaproll.rollup.replica;
 
 import com.google.common.primitives.Longs;
 import io.snaproll.common.CorruptDataException;
+import io.snaproll.lake.Erasures;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Retention;
 import io.snaproll.merge.ChangeLog;
@@ -19,7 +20,8 @@ import java.util.stream.Collectors;
 
 /**
  * Finds the checkpoints, segments and change logs that no restore and no retained snapshot needs,
- * now or later. It reads each checkpoint once. One thread at a time uses it.
+ * now or later. It reads each checkpoint once, except while an erasure ends. One thread at a time
+ * uses it.
  */
 final class CheckpointGarbage {
   /** Bounds the log entry of one collection. */
@@ -27,7 +29,7 @@ final class CheckpointGarbage {
 
   private final Lake lake;
   private final Set<Long> heldSnapshotIds = new HashSet<>();
-  private final ShardCheckpoints checkpoints;
+  private ShardCheckpoints checkpoints;
 
   CheckpointGarbage(Lake lake) {
     this.lake = lake;
@@ -45,6 +47,10 @@ final class CheckpointGarbage {
     long[] heldIds = retention.listHeldSnapshotIds();
     heldSnapshotIds.clear();
     heldSnapshotIds.addAll(Longs.asList(heldIds));
+    // An erasure waits for every unused segment, and a replacement without segments leaves no sign.
+    if (lake.catalog().getErasures().phase() == Erasures.Phase.REPLACED_FILES) {
+      checkpoints = new ShardCheckpoints(lake, heldSnapshotIds::contains);
+    }
     checkpoints.listAllShards();
     List<String> listedKeys = lake.store().list(SegmentKey.PREFIX);
     List<String> segmentKeys = new ArrayList<>(listedKeys);

@@ -11,6 +11,8 @@ import com.google.common.io.MoreFiles;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.CommitLog;
+import io.snaproll.lake.ErasurePhases;
+import io.snaproll.lake.Erasures;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.Restoration;
@@ -423,6 +425,24 @@ class ShardCheckpointsTest {
     assertThat(garbage.listExpiredKeys(createRetention(60, 10), Set.of(), Long.MAX_VALUE))
         .filteredOn(key -> key.startsWith("rollups/"))
         .containsExactly(replacedKey);
+  }
+
+  @Test
+  void erasureExpiresTheSegmentsOfACheckpointThatAnEmptyOneReplaced() throws IOException {
+    Checkpoint replaced =
+        fixture.writer.writeChanges(rollups.shards[0], commitAmendments(10), createRetention(0));
+    CheckpointGarbage garbage = new CheckpointGarbage(fixture.lake);
+    assertThat(garbage.listExpiredKeys(createRetention(0), Set.of(), Long.MAX_VALUE)).isEmpty();
+    fixture.lake.store().delete(ShardCheckpoints.getKey(0, 10));
+    for (long id = 10; id <= 40; id += 10) {
+      fixture.checkpoints.write(
+          new Checkpoint(replaced.lakeId(), 0, id, id, replaced.schemaVersion(), List.of()),
+          ChangeFeed.END_OF_LOG);
+    }
+    ErasurePhases.setPhase(fixture.lake, Erasures.Phase.REPLACED_FILES);
+
+    assertThat(garbage.listExpiredKeys(createRetention(40, 10), Set.of(), Long.MAX_VALUE))
+        .contains(replaced.segments().getFirst().key());
   }
 
   @Test
