@@ -38,7 +38,7 @@ Each row is one run on a busy machine. The last column is a tile that none of th
 
 With the first row alone and a new budget for scans, three nodes passed 156,000 tiles/s at 80 million events, in one run.
 
-- **Leaders of each layer** survive an eviction, but a tile reads about ten sources and 190 dependent cache lines. Overlapping some of those gained about a sixth, relative to the last column.
+- **Leaders of each layer** survive an eviction, but a tile reads about ten sources and, by an estimate from the code, 190 dependent cache lines. Overlapping some of those gained about a sixth, relative to the last column.
 - **Merged leaders** cost the same for any number of layers, and supply the rows too. They are built from the layers' leaders, not from all blocks, so rebuilding them after each eviction does not depend on the seller's size.
 - **Leaders stored for each seller** were not built. They need a new format, and release 4's segments would still need the cache.
 - **Unified indexes instead of keys** would identify the terms of layers with less code. All keys of a seller share a hash bucket, so each uncached one is a binary search in each older layer. Not built.
@@ -62,4 +62,5 @@ The first `ShardValueIndex` was 14% of the apply's samples at 80 million events,
 - A rarely read seller, or the first reads after an eviction, cost 45 to 95 µs in segments. They miss the CPU caches in every layer.
 - Top sellers in segments take 330 to 480 µs in the scan pool, half of it to read the bounds of 64 shards. That grows with the layers, not with the history.
 - Products that no bound tells apart, an ascending order, and a short range of a past page on the heap scan the seller's blocks in the pages of the range.
+- At a tag whose pages exceed 8 MiB and are not all local, `Shard.loadPages` still visits all of the seller's series. It fetches what a scan reads, so a ranking that misses another extent becomes that scan. The first version was refused instead, which `EvictedRankingTest` shows.
 - An order by `AVG`, `MIN` or `MAX`, rows that sum several series, and tables with failed rows or cells above 2^56 still read all of a seller's series.

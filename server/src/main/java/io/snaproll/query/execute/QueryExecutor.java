@@ -17,6 +17,8 @@ import io.snaproll.rollup.SeriesSelection;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.TableReader;
+import io.snaproll.rollup.segment.MissingExtentException;
+import io.snaproll.rollup.segment.PageFaultException;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.Measure;
 import io.snaproll.schema.RowKey;
@@ -317,20 +319,13 @@ final class QueryExecutor {
 
   /** Reads the first rows by a measure, where each row is a series. */
   private void rankSeries(TableReader[] readers, RowOrder.Key measure) {
-    try {
-      if ((measure.descending() || SeriesRanking.supportsShardValues(readers, filter))
-          && tryRankByBounds(readers, measure, Long.MAX_VALUE)) {
-        return;
-      }
-    } catch (RequestException e) {
-      if (!isMemoryRefusal(e)) {
-        throw e;
-      }
-      // A search of one shard at a time needs less memory.
-      rows.retainRows(0, _ -> false);
-      cutoffRow = -1;
-      memory.releaseBuffers();
+    if ((measure.descending() || SeriesRanking.supportsShardValues(readers, filter))
+        && tryRankByBounds(readers, measure, Long.MAX_VALUE)) {
+      return;
     }
+    rows.retainRows(0, _ -> false);
+    cutoffRow = -1;
+    memory.releaseBuffers();
     SeriesPruner pruner = createPruner(measure);
     for (int i = 0; i < readers.length; i++) {
       TableReader reader = readers[i];
@@ -347,15 +342,30 @@ final class QueryExecutor {
   }
 
   /**
-   * Adds the first rows by a measure, or returns false instead of exceeding {@code maxCost}. The
-   * leaders of the rankings with the highest bounds set the cutoff; the other series of a ranking
-   * are read only if their bound reaches it. The first pass over the leaders guesses a threshold
-   * from the rankings' bounds, and the second is needed only if that was too high.
+   * Adds the first rows by a measure. Returns false if that exceeds {@code maxCost}, or needs more
+   * memory or other extents than a scan, for which {@link Shard#loadPages} has fetched them.
    */
   private boolean tryRankByBounds(TableReader[] readers, RowOrder.Key measure, long maxCost) {
-    if (readers.length == 0) {
-      return true;
+    try {
+      return readers.length == 0 || tryAddRankedRows(readers, measure, maxCost);
+    } catch (PageFaultException e) {
+      throw e;
+    } catch (MissingExtentException e) {
+      return false;
+    } catch (RequestException e) {
+      if (!isMemoryRefusal(e)) {
+        throw e;
+      }
+      return false;
     }
+  }
+
+  /**
+   * The leaders of the rankings with the highest bounds set the cutoff; the other series of a
+   * ranking are read only if their bound reaches it. The first pass over the leaders guesses a
+   * threshold from the rankings' bounds, and the second is needed only if that was too high.
+   */
+  private boolean tryAddRankedRows(TableReader[] readers, RowOrder.Key measure, long maxCost) {
     RankingContext context =
         new RankingContext(readers[0], filter, measure.column().index(), maxCost);
     SeriesRanking[] rankings = SeriesRanking.createAll(readers, context);

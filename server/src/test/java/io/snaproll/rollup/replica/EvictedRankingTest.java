@@ -44,4 +44,29 @@ class EvictedRankingTest {
         .as("the point query over segments")
         .isNotNull();
   }
+
+  /** A page of over 8 MiB is not fetched whole, and a ranking searches other parts than a scan. */
+  @Test
+  void rankingAtATagNeedsOnlyTheFetchedExtents(@TempDir Path directory) throws IOException {
+    RollupFixture rollups = new RollupFixture(DDL, 1);
+    CheckpointFixture checkpoints = new CheckpointFixture(rollups, directory);
+    int sellerCount = 300;
+    for (long seller = 1; seller <= sellerCount; seller++) {
+      for (long product = 1; product <= 1_200; product++) {
+        // Every fourth seller has blocks in one page only, so the directory is uneven.
+        rollups.addRow(
+            seller, product, seller % 4 == 0 && product > 2 ? 100 : 0, (1L << 40) - product);
+      }
+    }
+    long snapshotId = rollups.commitSnapshot();
+    checkpoints.writeCheckpoints(snapshotId, snapshotId);
+
+    for (long seller = 1; seller <= sellerCount; seller += 13) {
+      checkpoints.replaceDisk();
+      String text =
+          "v?seller_id=" + seller + "&day=1970-01-01&group_by=product_id&order_by=-cents&limit=2";
+      assertThat(checkpoints.readArchived(text, snapshotId))
+          .isEqualTo(rollups.readRows(text, snapshotId));
+    }
+  }
 }
