@@ -1,6 +1,7 @@
 package io.snaproll.dataflow;
 
 import io.snaproll.change.EncodedRow;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ final class Page {
 
   private static final int OVERHEAD_BYTES = 160;
 
+  /** Listing the rows of a page costs about as much as this many searches. */
+  private static final int SEARCH_COUNT_BEFORE_INDEX = 3;
+
   final byte[] key;
 
   /** Belongs to {@link PageCache}, like {@link #isUnread} and {@link #cachedBytes}. */
@@ -28,6 +32,10 @@ final class Page {
 
   private int level;
   private byte[] value;
+  private int searchCount;
+
+  /** The start of each row, once a page above the leaves has been searched often. */
+  private @Nullable IntArrayList rowOffsets;
 
   Page(byte[] key, int level, byte[] value) {
     this.key = key;
@@ -67,8 +75,9 @@ final class Page {
 
   PagePosition searchRow(EncodedRow row) {
     long prefix = EncodedRow.readPrefix(row.array, row.offset);
-    int previousOffset = 0;
-    int offset = FIRST_ROW_OFFSET;
+    int previousOffset =
+        level > 0 && ++searchCount > SEARCH_COUNT_BEFORE_INDEX ? findRowBelowPrefix(prefix) : 0;
+    int offset = previousOffset == 0 ? FIRST_ROW_OFFSET : EncodedRow.findEnd(value, previousOffset);
     int order = 1;
     while (offset < value.length
         && (EncodedRow.isBelowPrefix(value, offset, prefix)
@@ -122,6 +131,30 @@ final class Page {
   void setContent(int newLevel, byte[] newValue) {
     level = newLevel;
     value = newValue;
+    searchCount = 0;
+    rowOffsets = null;
+  }
+
+  /** Returns the offset of the last row whose prefix is below {@code prefix}, or 0. */
+  private int findRowBelowPrefix(long prefix) {
+    if (rowOffsets == null) {
+      rowOffsets = new IntArrayList(value.length / Long.BYTES);
+      for (int offset = FIRST_ROW_OFFSET; offset < value.length; ) {
+        rowOffsets.add(offset);
+        offset = EncodedRow.findEnd(value, offset);
+      }
+    }
+    int[] offsets = rowOffsets.elements();
+    int low = 0;
+    for (int high = rowOffsets.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (Long.compareUnsigned(EncodedRow.readPrefix(value, offsets[middle]), prefix) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low == 0 ? 0 : offsets[low - 1];
   }
 
   private int compareRows(EncodedRow row, long prefix, int offset) {
