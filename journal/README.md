@@ -29,6 +29,7 @@ These files record the key design decisions: the problem, the options with their
 - [The write path beside operators](write-path-with-operators.md)
 - [One commit of all nodes in each interval](commit-interval.md)
 - [What an event costs on three nodes](replicated-event-cost.md)
+- [What an event costs on a large history](event-cost-on-a-large-history.md)
 - [The commit log and failover](commit-log.md)
 - [Commit times under a wrong wall clock](commit-clock.md)
 - [Event files and packing](event-files-and-packing.md)
