@@ -41,10 +41,10 @@ final class SeriesBounds {
   private volatile long sizeBytes;
 
   /**
-   * Until a cell is negative, a block's last row is the sum of its positive cells. Only {@link
-   * Page#bounds} maintains it.
+   * Bit {@code i % 64} is set once accumulator i of a cell is negative. Until then, a block's last
+   * row has the sum of its positive cells. Only {@link Page#bounds} maintains it.
    */
-  private boolean hasNegativeCell;
+  private long negativeAccumulatorMask;
 
   SeriesBounds(int width) {
     this.width = width;
@@ -75,12 +75,14 @@ final class SeriesBounds {
 
   /** Must be called for the cells of a new block, before {@link #raiseBounds}. Writer only. */
   void recordCells(long[] cells, int length) {
-    long bits = 0;
-    for (int i = 0; i < length; i++) {
-      bits |= cells[i];
+    long mask = 0;
+    for (int offset = 0; offset < length; offset += width) {
+      for (int i = 0; i < width; i++) {
+        mask |= (cells[offset + i] >>> (Long.SIZE - 1)) << i;
+      }
     }
-    if (bits < 0) {
-      hasNegativeCell = true;
+    if (mask != 0) {
+      negativeAccumulatorMask |= mask;
     }
   }
 
@@ -124,7 +126,7 @@ final class SeriesBounds {
       }
     }
     SeriesBounds result = new SeriesBounds(width);
-    result.hasNegativeCell = hasNegativeCell;
+    result.negativeAccumulatorMask = negativeAccumulatorMask;
     result.publishPartitions(copies);
     return result;
   }
@@ -150,7 +152,7 @@ final class SeriesBounds {
   /** Returns the sum of a block's positive cells. */
   private long computeBound(Page page, long location, int accumulatorIndex) {
     int rowCount = Blocks.countRows(location);
-    if (!page.bounds().hasNegativeCell) {
+    if ((page.bounds().negativeAccumulatorMask & (1L << accumulatorIndex)) == 0) {
       return Blocks.sumAccumulator(page.slab(), location, width, 0, rowCount, accumulatorIndex);
     }
     long sum = 0;

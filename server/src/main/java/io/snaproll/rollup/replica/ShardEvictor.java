@@ -291,7 +291,9 @@ final class ShardEvictor {
     int largest = -1;
     long largestBytes = memory.computeShardShareBytes(0);
     for (int index = 0; index < sizesBytes.length; index++) {
+      // An eviction would discard the copies of a load, which may take longer than its turn.
       if (sizesBytes[index] > largestBytes
+          && (index != loadingIndex || memory.isFull())
           && !preparing.get(index)
           && shards.get(index).snapshotId() > evictedIds[index]) {
         largest = index;
