@@ -37,6 +37,18 @@ and most of the fourth. No tile failed, and the final state equalled the model. 
 The machine's disk, which all processes shared, filled up in both drills. Commits paused for 29 and 14 s around those times, probably because writes are refused below the disk reserve. So the killed node's 74 s say little.
 The wiped node was ready within twice its 36 s of downloads. Visibility missed its 3 s.
 
+On real machines with 500M events, with all changes, one of five merge nodes was killed at the peak and stayed away for 2 minutes. One run each; the earlier one had 430M events, and survivors without these changes:
+
+| | before | after |
+| --- | --- | --- |
+| Changes of the leader | Over 10 | 0 |
+| Longest send to visible | 73 s | 19 s; p99 3 to 10 s |
+| The survivors' new buckets | | 15 GB in about 100 s, current after about 135 s |
+| The empty node's download | 0.1 GB in 40 s | 70 MB/s, at the full event rate and with p99 1.5 to 3.7 s |
+
+**The survivors' downloads still delay the commits.** Reads of that MinIO went from 25 to 150 ms, and appends took 1 to 5 s. Each survivor kept 50 MB/s, far above the smallest window.
+The likely cause, which was not confirmed: a node at its smallest window takes the delay that the others cause for its new baseline.
+
 ## What failed
 
 - A drill of 2M events on that machine measured only its load: at 8,000 events/s, a commit was visible after 59 s.
