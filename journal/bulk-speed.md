@@ -77,7 +77,7 @@ Answering from the old view until a node has the switch would remove the wait en
 
 **Open: a second copy of the views can exceed the heap.** With 8M rows of history and 8 GiB, the scan pool rose to 2.1 cores a node at 97% of a normalized rebuild, and commits slowed to a few a second until I ended the run.
 Without a rebuild and with 2.5 GiB, the scan pool took 0.8 cores as soon as tables were evicted, in rankings of their series: `TopSeriesSelector` reads only the heap. I infer the same cause.
-Evicting the new views first would only postpone it to the switch. The remedy is a selector for segments.
+Evicting the new views first would only postpone it to the switch. The remedy is a selector for segments, which [release 5 has](evicted-tables.md#a-rebuild-that-doubles-the-rollups).
 
 ## Where the rest is
 

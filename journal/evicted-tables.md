@@ -38,7 +38,8 @@ The marketplace reads the combined totals, which a tag does not have.
 
 A dense view stops growing with the events, because it has at most one group for each seller and day, so the much-read views fit at any event rate. Without reads the order is by size, as before.
 
-A table is copied back once its reads have cost about as much as the copy, at one read for 64 cells. It must have twice the reads per byte of a table that it displaces, and a shard has at most one copy in 30 s. The copy is paced like other maintenance.
+A table is copied back once its reads have cost about as much as the copy, at one read for 64 cells. It must have twice the reads per byte of a table that it displaces, and a shard has at most one copy in 30 s. The copy is paced like other maintenance,
+and got 0.02 of a core on a busy node, so its shard is evicted meanwhile only if the heap is full. That rule has no test.
 `TableResidencyTest` has these rules. Like an eviction, a copy sends the shard's earlier pins to its checkpoints.
 
 My first version did not catch a corrupt line during the copy, which would have ended the node. `StorageScenarioTest.mappedTableReturnsToTheHeapOnlyOnceItIsRead` now corrupts the files.
@@ -67,6 +68,22 @@ The thread that prepares the eviction now does that, up to 0.75% of the rollups'
 
 Measuring the shards visited every array of every page, which was 8% of the apply's samples at 80M. A page now keeps its sizes. That gain was not measured alone.
 
+## A rebuild that doubles the rollups
+
+[This was open](bulk-speed.md#beside-the-peak-load) in release 4. One run each, one after the other on a busy machine; the new build also has the new rankings, which probably account for most of the difference.
+
+```sh
+bin/snaproll bench --workload normalized --nodes 1 --history-events 3000000 --node-java-options -Xmx2g \
+  --event-rate 15000 --query-rate 6000 --warm-up 30s --duration 10s --bulk rebuild --skip-verify
+```
+
+| | the rebuild, s | unanswered tiles | page p99 | send to visible p99, s |
+| --- | --- | --- | --- | --- |
+| Release 4 | 256 | 14,582 | Unanswered | 60 |
+| Now | 130 | 0 | 53 ms | 2.8 |
+
+It was not repeated at the size at which it was found.
+
 ## Checkpoints
 
 | history | processor time for a million events, all shards | written | segments for a shard |
@@ -85,3 +102,6 @@ It takes 2.2 µs an event on one replica in this benchmark, at 5 commits a secon
 
 I prefetched those objects, the whole block and its new location in staged loops. The stores and bounds fell from 30% of the samples to 19%, the prefetch rose from 17% to 26%, and a snapshot took 37 to 44 ms against 39 to 42. It was not kept.
 The heap has no huge pages here, so I infer that page table walks limit the overlap, and that only touching fewer lines would gain.
+
+One negative cell made its page sum all rows of a block for the bound of every accumulator, which was 9% of a node's apply. It now affects only its own accumulator. With such cells in the revenue,
+that method fell from 2.4% to 1.6% of the benchmark's apply, which is within the noise of the total. It was not measured on a node.
