@@ -10,6 +10,8 @@ an eighth of them, here half a core, so that tiles and commits are on time. That
 
 With 60,000 sellers, 2,400,000 groups and 64 shards, two clients got 64 of 65 beside the same writers. All runs were on a machine with a load average of 58 to 173 on 32 cores.
 
+The budget has [since grown](scan-budget.md), and falls to an eighth only once other work takes 58% of the processors.
+
 **Failed attempts.**
 
 - Giving one scan at a time half of the scans' budget. Twelve clients got 14 answers over 400,000 sellers with it, and 26 without it, in one run each. It was removed.

@@ -1,0 +1,75 @@
+# Scans took the processors of commits and tiles
+
+**Found by** an independent tester. With 80M events, the scans of top products took a third of the event rate on three machines of 4 cores, and commits needed up to 54 s to be visible.
+Those tiles no longer scan, but analysts still do.
+
+## What couples them
+
+`bench --floods` holds a rate beside analysts. The profile of 80M events before any change, at 20,000 tiles/s and 87,000 events/s on 12 cores:
+
+| threads | cores | cores of waiting for a processor |
+| --- | --- | --- |
+| Short scans | 3.44 | 8.2 |
+| Long scans | 1.29 | 35.4 |
+| Merges | 2.19 | 7.0 |
+| Event loops | 1.92 | 5.1 |
+| Index flushes; compactions; shard checkpoints | 0.18; 0.16; 0.07 | 5.1; 4.2; 1.9 |
+
+1. **Only long scans had a budget.** Short ones ran at normal priority on every processor, and so did the first 50 ms of each long one, which were then thrown away. The shorter attempt for heavy owners
+   did not help, because without tokens each of 6,000 connections is an owner.
+2. **Streamed responses had none either,** although their threads belonged to it: formatting a chunk never checks its context, which is where a thread pauses.
+3. **Maintenance yielded to scans.** Its budget counted their time as that of tiles, and fell to its guarantee. Flushes also share the priority of up to 28 runnable scan threads.
+4. **Sixteen long scans shared half a core,** so each needed 32 times its processor time, and was thrown away at its timeout.
+
+Locks and held snapshots did not show in any profile. The collector does, [below](#what-remains).
+
+## Options
+
+Only the last was built.
+
+| option | verdict |
+| --- | --- |
+| Pause short scans in their threads, as long ones | A flood then holds every thread, and a scan of 1 ms waits behind it. |
+| `SCHED_IDLE` for all scans | A safepoint waits for such a thread, for as long as other processes keep the cores busy. |
+| Normal priority for all, with a gate that orders them by the time that they have had | Needs no restart. But the budget cannot see other processes, and on shared cores 16 such threads would displace the merge. |
+| The oldest long scan first | Most answers, but one analyst's scans of 10 s would starve another's of 300 ms. |
+| **A load limit in `FairExecutor`** | A short scan runs to its end, and its thread then stays unused in proportion. An owner of cheap scans may start beyond the limit, so a thread is free for it. |
+
+All scans now share one budget: the processors less 1.5 times what the node's other threads use, and at least an eighth of them or half of one. The factor was 2, which left 1.5 of 4 cores idle beside
+a load of 2. Short scans leave half of the budget to long ones. Four long scans run for each of its processors; one that has waited for half its timeout gets 429. A task of 1 ms is not limited, because it costs what a tile does.
+The changes were measured only together.
+
+## Results
+
+80M events, three nodes of 4 cores, 20,000 tiles/s, 87,000 events/s and 24 analysts; 30 s each, in one run. Other processes took 12 to 24% of the nodes' cores, and shared the disk of the lake.
+No tile was refused or failed, and the final state equalled the model. Release 4 fails this size without a flood, so it has no column.
+
+| flood | cores of scans | events/s | page p99, ms | visible p99, ms | the analysts' responses |
+| --- | --- | --- | --- | --- | --- |
+| None | | 87,000 | 8 | 348 | |
+| Short scans | 2.6 | 87,000 | 12 | 357 | 18,032 answers |
+| Scans | 2.1 | 87,000 | 11 | 416 | 680 answers |
+| Exports | 2.4 | **76,783** | 14 | 772; the worst **3,621** | 9 answers, 17 refusals, and 55 timeouts of the client after 15 s |
+| SQL | 1.8 | 86,400 | 33 | 1,539 | 1,879 answers |
+| All four, with 96 requests | 2.1 | 86,990 | **213** | **5,140** | 4,833 short scans and 51 scans; 435 refusals, 76 timeouts of the node and 45 of the client. |
+
+One node with 5M events, 20,000 events/s, 5,000 tiles/s and 8 analysts, one run of each build. Other processes took 9 to 44% of its cores, and less in the later run, so the gain is overstated.
+
+| flood | page p99 before; after, ms | visible p99 before; after, ms |
+| --- | --- | --- |
+| None | 41; 6 | 1,604; 99 |
+| Scans | 61; 11 | 2,892; 786 |
+| Short scans | 136; 8 | 2,404; 126 |
+| Exports | 85; 7 | 1,168; 131 |
+| SQL | 20; 35 | 213; 207 |
+| All four | 152; 17 | 542; 121 |
+
+**Test.** `ScanFloodTest`.
+
+## What remains
+
+- **The two misses are not explained.** Beside the exports, acknowledgements stopped once for 3.5 s. Runs without a flood had such stops of 5 and 7 s on that disk, but the exports' files also add 20 to 40 MB/s to a node's writes.
+- **The collector.** A node with a heap of 2 GiB, of which 70% were in use after a collection, had allocation stalls of up to 520 ms beside all four floods. Its page p99 was then 361 ms, and a commit took 2.3 s.
+  The run at 80M had no log of the collector. Pausing scans at a full heap was not built: ZGC normally starts at 92%, and scans that wait for it would also delay its start.
+- **Other processes.** The budget counts only the node's own threads. Where others took the idle cores, a safepoint waited up to 196 ms beside a flood, presumably for a low-priority thread.
+- An export sends nothing before it has read all its rows, so a client with a short timeout discards that work.
