@@ -14,10 +14,11 @@ Three nodes of 2 cores with 3M events, 10,000 tiles/s and 30,000 events/s were k
 
 | from 7 s after the last node listened | seconds | timed out | refused | answered a second |
 | --- | --- | --- | --- | --- |
-| Before | 24 | 52,000 | 80,000 | 5,200 |
-| After | 32 | 435 | 210,000 | 3,800 |
+| Before | 24 | 48,000 | 80,000 | 5,100 |
+| After | 32 | 435 | 209,000 | 3,900 |
 
 The lower rate of answers may be the machine's load or the cost of the refusals; one run cannot tell.
+A cold node may now refuse what it used to answer late: on a busy machine one refused 691 tiles of its first 70,000.
 
 **What remains.** Tiles still time out while no node listens, and for about 5 s afterwards, in which a client opens its connections and works off its queue. Cold nodes that met 130,000 tiles/s at 80M events let 590,000 time out in 20 s:
 their connections then hold less than 100 ms of work, [so a node cannot see the backlog](serving-path.md#refusing-queries).

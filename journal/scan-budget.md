@@ -33,11 +33,14 @@ Only the last was built.
 | `SCHED_IDLE` for all scans | A safepoint waits for such a thread, for as long as other processes keep the cores busy. |
 | Normal priority for all, with a gate that orders them by the time that they have had | Needs no restart. But the budget cannot see other processes, and on shared cores 16 such threads would displace the merge. |
 | The oldest long scan first | Most answers, but one analyst's scans of 10 s would starve another's of 300 ms. |
-| **A load limit in `FairExecutor`** | A short scan runs to its end, and its thread then stays unused in proportion. An owner of cheap scans may start beyond the limit, so a thread is free for it. |
+| **A load limit in `FairExecutor`** | A short scan runs to its end, and its thread then stays unused in proportion. Owners of cheap scans count separately, so a thread is free for them. |
 
 All scans now share one budget: the processors less 1.5 times what the node's other threads use, and at least an eighth of them or half of one. The factor was 2, which left 1.5 of 4 cores idle beside
 a load of 2. Short scans leave half of the budget to long ones. Four long scans run for each of its processors; one that has waited for half its timeout gets 429. A task of 1 ms is not limited, because it costs what a tile does.
 The changes were measured only together.
+
+**Wrong guess.** At first, owners of cheap scans simply started beyond the limit. The parts of SQL statements are cheap, so they kept 16 threads busy, and no expensive scan could start beside them.
+The runs below have that version, which may explain their 76 timeouts.
 
 ## Results
 
@@ -51,7 +54,7 @@ No tile was refused or failed, and the final state equalled the model. Release 4
 | Scans | 2.1 | 87,000 | 11 | 416 | 680 answers |
 | Exports | 2.4 | **76,783** | 14 | 772; the worst **3,621** | 9 answers, 17 refusals, and 55 timeouts of the client after 15 s |
 | SQL | 1.8 | 86,400 | 33 | 1,539 | 1,879 answers |
-| All four, with 96 requests | 2.1 | 86,990 | **213** | **5,140** | 4,833 short scans and 51 scans; 435 refusals, 76 timeouts of the node and 45 of the client. |
+| All four, with 96 requests | 2.1 | 86,990 | **213** | **5,140** | 4,833 short scans, 595 statements and 51 scans; 435 refusals, 76 timeouts of the node and 48 of the client |
 
 One node with 5M events, 20,000 events/s, 5,000 tiles/s and 8 analysts, one run of each build. Other processes took 9 to 44% of its cores, and less in the later run, so the gain is overstated.
 
@@ -68,8 +71,8 @@ One node with 5M events, 20,000 events/s, 5,000 tiles/s and 8 analysts, one run 
 
 ## What remains
 
-- **The two misses are not explained.** Beside the exports, acknowledgements stopped once for 3.5 s. Runs without a flood had such stops of 5 and 7 s on that disk, but the exports' files also add 20 to 40 MB/s to a node's writes.
+- **The two misses are not explained.** Beside the exports, acknowledgements stopped once for 3.5 s. Runs without a flood had such stops of 2 to 7 s on that disk, but the exports' files also add 20 to 40 MB/s to a node's writes.
 - **The collector.** A node with a heap of 2 GiB, of which 70% were in use after a collection, had allocation stalls of up to 520 ms beside all four floods. Its page p99 was then 361 ms, and a commit took 2.3 s.
-  The run at 80M had no log of the collector. Pausing scans at a full heap was not built: ZGC normally starts at 92%, and scans that wait for it would also delay its start.
+  With 4 GiB it had none, a page p99 of 17 and 29 ms, and a visible p99 of 194 and 534 ms. The run at 80M had no log of the collector. Pausing scans at a full heap was not built: ZGC normally starts at 92%, and scans that wait for it would also delay its start.
 - **Other processes.** The budget counts only the node's own threads. Where others took the idle cores, a safepoint waited up to 196 ms beside a flood, presumably for a low-priority thread.
 - An export sends nothing before it has read all its rows, so a client with a short timeout discards that work.

@@ -230,3 +230,25 @@ Three nodes held 160,000 tiles/s during 87,000 events/s for 20 s, with a page p9
 | Idle | 2.4 | | |
 
 With a tenth idle, that allows about 195,000 tiles/s. **250,000 is missed:** it needs a tile of 27 µs, and outside the kernel no method has over 2.3% of the event loops' samples.
+
+## The request path at 80 million events
+
+With [the rankings fixed](large-history.md), three nodes passed 135,200 and 156,088 tiles/s on a shared machine. Their event loops took 36 to 39 µs a tile, and 26 in an overloaded step, whose batches are full.
+**Nothing was changed, because no part of the request path is large enough for a gain to show.**
+
+`perf` of one node's event loops at 45,000 tiles/s and 3.6M events, with Flight Recorder running, gave 32 µs a tile. The kernel had 44%, compiled code 49% and the JVM 5%. The largest symbol had 3.7%.
+
+| part of the compiled code at 80M, in two recordings | share, % | µs, of about 20 |
+| --- | --- | --- |
+| Rankings of one seller | 34; 20 after their last change | 4 |
+| Finding and reading series | 23; 33 | 6.5 |
+| Formatting rows | 7; 9 | 1.8 |
+| Top sellers, which are 0.7% of the tiles | 8; 8 | 1.5 |
+| Parsing the query | 6; 7 | 1.4 |
+| The result cache | 3; 4 | 0.7 |
+| Admission, the envelope and framing | 7; 7 | 1.4 |
+
+Parsing a query and checking its view took 435 to 568 ns in a loop, in six rounds. After a schema change, which adds the lookup of defects, they took 484 to 654 ns, and after a rename, which adds the binding at a snapshot, 616 to 779.
+
+24 µs would need the kernel's 14 and half of today's compiled code. Parsing, formatting, caching and HTTP together are only 5 µs. In the failed steps 4 to 9% of the cores were idle, and the loops waited for a processor 0.8 times as long as they ran.
+Fewer event loops, and interleaving the cache misses of a batch, remain untried.

@@ -20,9 +20,10 @@ import org.jspecify.annotations.Nullable;
  * that of the owner who has recently used them least. An owner may run, and queue, only as many
  * tasks as it leaves threads, and queue slots, to others.
  *
- * <p>A <em>load limit</em> bounds both the running tasks and the processors that they use, and may
- * be less than one. Only an owner whose recent tasks were cheap may start a task beyond it. After a
- * task that has used more than its part, its thread stays unused for a while. Thread-safe.
+ * <p>A <em>load limit</em> bounds the processors that the tasks use, and may be less than one.
+ * After a task that has used more than its part, its thread stays unused for a while. The limit
+ * also bounds the running tasks, separately for the owners whose recent tasks were cheap and for
+ * the others, so that neither kind waits for the other. Thread-safe.
  */
 public final class FairExecutor {
   private static final int MAX_QUEUED_COUNT = 4_096;
@@ -34,6 +35,10 @@ public final class FairExecutor {
   public static final long UNLIMITED_CPU_MILLIS = 1;
 
   private static final double MAX_CHEAP_CPU_MILLIS = 4;
+
+  /** A new owner counts as cheap, whatever its first task costs. */
+  private static final int EXTRA_CHEAP_TASK_COUNT = 2;
+
   private static final double LAST_TASK_WEIGHT = 0.25;
   private static final long MAX_PAUSE_MILLIS = 500;
   private static final ThreadLocal<Long> TAKEN_CPU_MILLIS = ThreadLocal.withInitial(() -> 0L);
@@ -47,6 +52,10 @@ public final class FairExecutor {
 
     Owner(String name) {
       this.name = name;
+    }
+
+    boolean isCheap() {
+      return meanCpuMillis <= MAX_CHEAP_CPU_MILLIS;
     }
   }
 
@@ -62,6 +71,7 @@ public final class FairExecutor {
 
   private int queuedCount;
   private int runningCount;
+  private int runningCheapCount;
   private volatile boolean idle = true;
 
   /** {@code threads} can run {@code threadCount} tasks at once, and has no other user. */
@@ -145,6 +155,8 @@ public final class FairExecutor {
     queuedCount--;
     runningCount++;
     owner.runningCount++;
+    boolean isCheap = owner.isCheap();
+    runningCheapCount += isCheap ? 1 : 0;
     return () -> {
       long startMillis = environment.monotonicMillis();
       task.run();
@@ -153,7 +165,7 @@ public final class FairExecutor {
       long pauseMillis = computePauseMillis(durationMillis, cpuMillis);
       Runnable finish =
           () -> {
-            finishTask(owner, Math.max(1, durationMillis), cpuMillis);
+            finishTask(owner, isCheap, Math.max(1, durationMillis), cpuMillis);
             startTasks();
           };
       if (pauseMillis > 0) {
@@ -180,11 +192,13 @@ public final class FairExecutor {
   }
 
   private @Nullable Owner findNextOwner() {
-    boolean isBelowLimit = runningCount < loadLimit.getAsDouble();
+    double limit = loadLimit.getAsDouble();
+    boolean admitsCheap = runningCheapCount < limit + EXTRA_CHEAP_TASK_COUNT;
+    boolean admitsExpensive = runningCount - runningCheapCount < limit;
     Owner next = null;
     for (Owner owner : activeOwners.values()) {
       if (!owner.tasks.isEmpty()
-          && (isBelowLimit || owner.meanCpuMillis <= MAX_CHEAP_CPU_MILLIS)
+          && (owner.isCheap() ? admitsCheap : admitsExpensive)
           && owner.runningCount < threadCount - runningCount
           && (next == null || owner.virtualMillis < next.virtualMillis)) {
         next = owner;
@@ -193,7 +207,9 @@ public final class FairExecutor {
     return next;
   }
 
-  private synchronized void finishTask(Owner owner, long durationMillis, long cpuMillis) {
+  private synchronized void finishTask(
+      Owner owner, boolean isCheap, long durationMillis, long cpuMillis) {
+    runningCheapCount -= isCheap ? 1 : 0;
     runningCount--;
     owner.runningCount--;
     owner.virtualMillis += (double) durationMillis;

@@ -69,9 +69,23 @@ class ScanFloodTest {
   }
 
   @Test
+  void aFloodOfCheapScansLeavesAnExpensiveOwnerItsTurns() {
+    var _ = runScan("analyst", 40);
+    environment.runUntil(1_000);
+    startFlood(4, 3, client -> "connection" + client);
+    environment.runUntil(2_000);
+    CompletableFuture<Long> scan = runScan("analyst", 40);
+    environment.runUntil(FLOOD_MILLIS);
+
+    assertThat(scan).isCompleted();
+  }
+
+  @Test
   void fewLongScansRunAtOnceAndThoseThatWaitForHalfTheirTimeoutAreRefused() {
     for (int i = 0; i < 8; i++) {
-      var _ = runScan("analyst" + i, 100);
+      CompletableFuture<Long> earlierScan = runScan("analyst" + i, 100);
+      environment.runUntil(1_000L * (i + 1));
+      assertThat(earlierScan).isCompleted();
     }
     environment.runUntil(FLOOD_MILLIS);
     List<CompletableFuture<Long>> scans = new ArrayList<>();
