@@ -126,6 +126,7 @@ These files record the key design decisions: the problem, the options with their
 - [Access control](access-control.md)
 - [Grants](grants.md)
 - [Isolation between callers](isolation.md)
+- [One processor budget for all scans](scan-budget.md)
 - [A page trusts its answer, not the catalog](dashboard-answer-check.md)
 
 ## Failures
