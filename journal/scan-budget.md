@@ -75,5 +75,5 @@ One node with 5M events, 20,000 events/s, 5,000 tiles/s and 8 analysts, one run 
 - **The collector.** A node with a heap of 2 GiB, of which 70% were in use after a collection, had allocation stalls of up to 520 ms beside all four floods. Its page p99 was then 361 ms, and a commit took 2.3 s.
   With 4 GiB it had none, a page p99 of 17 and 29 ms, and a visible p99 of 194 and 534 ms. The run at 80M had no log of the collector. Pausing scans at a full heap was not built: ZGC normally starts at 92%, and scans that wait for it would also delay its start.
 - **Other processes.** The budget counts only the node's own threads. Where others took the idle cores, a safepoint waited up to 196 ms beside a flood, presumably for a low-priority thread.
-  In the only run of the final version, others took 44 to 64% of the node's cores, and commits needed 2.7 s without a flood. Beside all four they needed 6.7 s, at a page p99 of 289 ms; 2 of 65 scans reached their timeout.
+  In the only run of the final version, others took 44 to 64% of the node's cores, and commits needed 2.7 s without a flood. Beside all four they needed 6.7 s, at a page p99 of 289 ms, with allocation stalls even at 4 GiB; 2 of 65 scans reached their timeout.
 - An export sends nothing before it has read all its rows, so a client with a short timeout discards that work.
