@@ -156,6 +156,11 @@ final class BulkBuild {
       finishBuild();
       return;
     }
+    // A state that is being loaded publishes its catalog, and so a rebuild, before its snapshots.
+    if (context.log().getState().getLatest().id() < snapshotId) {
+      context.environment().schedule(IoTask.RETRY_DELAY_MILLIS, executor, this::planRanges);
+      return;
+    }
     BulkCodecs codecs;
     try {
       ranges = EventRange.listRanges(lake, context.log().getState(), snapshotId);
