@@ -87,6 +87,12 @@ record LoadBalancer(URI url, Path statsSocket, ProcessHandle process) {
 
   /** The responses with a status of 2xx that {@code backendName} has had so far, by node id. */
   Map<String, Long> readAnswerCounts(String backendName) {
+    return readStatistic(backendName, "hrsp_2xx").entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> Long.valueOf(entry.getValue())));
+  }
+
+  /** One column of HAProxy's statistics for {@code backendName}, by node id. */
+  Map<String, String> readStatistic(String backendName, String columnName) {
     try (SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(statsSocket))) {
       channel.write(UTF_8.encode("show stat " + backendName + " 4 -1\n"));
       List<List<String>> rows =
@@ -96,10 +102,10 @@ record LoadBalancer(URI url, Path statsSocket, ProcessHandle process) {
               .lines()
               .map(line -> List.of(line.split(",", -1)))
               .toList();
-      int countIndex = rows.getFirst().indexOf("hrsp_2xx");
+      int columnIndex = rows.getFirst().indexOf(columnName);
       return rows.stream()
           .skip(1)
-          .collect(Collectors.toMap(row -> row.get(1), row -> Long.valueOf(row.get(countIndex))));
+          .collect(Collectors.toMap(row -> row.get(1), row -> row.get(columnIndex)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

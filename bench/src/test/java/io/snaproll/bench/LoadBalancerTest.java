@@ -118,6 +118,12 @@ class LoadBalancerTest {
       readinessStatus = 503;
       monitor.requireWithin(
           Duration.ofMinutes(1), "the checks fail", () -> failedCheckCount.get() >= 20);
+      monitor.requireWithin(
+          Duration.ofMinutes(1),
+          "HAProxy has no ready node",
+          () ->
+              balancer.readStatistic("tiles", "status").values().stream()
+                  .allMatch(status -> status.startsWith("DOWN")));
       try {
         for (int index = 0; index < 600; index++) {
           String target = "/v1/rollups/v?hangs=" + index;
