@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles GRANT and REVOKE. Only a token names the dimension that limits its seller, so a new
@@ -21,8 +22,18 @@ import java.util.stream.Stream;
  * uses it.
  */
 final class GrantCompiler {
-  /** A GRANT or a REVOKE, as it narrows the earlier definitions of a lineage and of a name. */
-  record GrantLimit(int lineageId, String viewName, Grant grant) {}
+  /**
+   * A GRANT or a REVOKE, as it narrows the earlier definitions of a lineage and of a name.
+   *
+   * @param sharedTableIds null if the statement does not limit the shared tables
+   */
+  record GrantLimit(
+      int lineageId, String viewName, Grant grant, @Nullable Set<Integer> sharedTableIds) {
+    ViewGrant narrowGrant(ViewGrant earlier) {
+      ViewGrant limited = earlier.limitTo(grant);
+      return sharedTableIds == null ? limited : limited.limitSharing(sharedTableIds);
+    }
+  }
 
   /** By view id, so a view that takes a dropped view's name has no grant. */
   private final Map<Integer, ViewGrant> grants;
@@ -158,9 +169,9 @@ final class GrantCompiler {
       }
     }
     ViewGrant inherited = grant.withFallback(null);
-    // Release 4 decided by the new plan alone.
-    if (!script.hasRelease5Rules() && previous.queryId() != replacement.queryId()) {
-      inherited = new ViewGrant(grant.grant(), grant.filterColumn(), grant.sharedTableIds());
+    if (previous.queryId() != replacement.queryId()) {
+      // Release 4 decided by the new plan alone.
+      inherited = script.hasRelease5Rules() ? inherited.clearRequiredTables() : new ViewGrant(grant.grant(), grant.filterColumn(), grant.sharedTableIds());
     }
     grants.put(replacement.id(), applySharing(replacement, inherited));
   }
@@ -177,7 +188,7 @@ final class GrantCompiler {
       List<String> names = parseViewNames(reader, "REVOKE", "from");
       requireEnd(tokens, "REVOKE", "from");
       for (String name : names) {
-        addLimit(viewFinder.apply(name).getFirst(), Grant.NONE);
+        limits.add(createLimit(viewFinder.apply(name).getFirst(), ViewGrant.NONE));
         viewFinder.apply(name).forEach(this::removeView);
       }
       return true;
@@ -204,13 +215,16 @@ final class GrantCompiler {
     return true;
   }
 
-  private void addLimit(DeclaredView view, Grant grant) {
-    limits.add(new GrantLimit(view.lineageId(), view.name(), grant));
+  private GrantLimit createLimit(DeclaredView view, ViewGrant stated) {
+    boolean limitsSharing = stated.grant() == Grant.OWN_ROWS && script.hasRelease5Rules();
+    return new GrantLimit(
+        view.lineageId(), view.name(), stated.grant(), limitsSharing ? stated.sharedTableIds() : null);
   }
 
   /** A GRANT that follows a replacement in one script opens no more of the old definition. */
   private void grantViews(List<DeclaredView> namedViews, ViewGrant stated) {
-    addLimit(namedViews.getFirst(), stated.grant());
+    GrantLimit limit = createLimit(namedViews.getFirst(), stated);
+    limits.add(limit);
     boolean isForNewestOnly = namedViews.getLast().id() >= firstViewId;
     for (DeclaredView view : namedViews) {
       ViewGrant tied = stated.closeDimensions(isolation.listTiedDimensions(view));
@@ -224,7 +238,7 @@ final class GrantCompiler {
             view.id(),
             (_, old) ->
                 stated.grant().includes(old.grant())
-                    ? old.withFallback(null)
+                    ? limit.narrowGrant(old.withFallback(null))
                     : applySharing(view, tied));
       }
     }

@@ -111,25 +111,27 @@ final class GrantedIsolation {
   }
 
   /**
-   * Returns {@code grant} without the dimensions that need a table that it does not share. It
-   * shares tables of exchange rates, and with {@code sharesAllTables} all reference data.
+   * Returns {@code grant} without the dimensions that need a table that it does not share. Tables
+   * of exchange rates need no sharing. With {@code sharesAllTables} it shares all reference data.
    */
   ViewGrant applySharing(DeclaredView view, ViewGrant grant, boolean sharesAllTables) {
     ViewGrant result = grant;
     for (String name : listPlannedDimensions(view)) {
       if (!grant.closedDimensions().contains(name)) {
         Set<Integer> ids = findReferenceTableIds(view, name, List.of(), Set.of());
-        if (ids != null) {
-          result =
-              result.shareTables(
-                  Sets.filter(ids, id -> sharesAllTables || hasOnlyExchangeRates(tables.get(id))));
-        }
-        if (ids == null || !result.sharedTableIds().containsAll(ids)) {
+        if (ids == null) {
           result = result.closeDimensions(List.of(name));
+        } else {
+          Set<Integer> requiredIds =
+              grant
+                  .requiredTableIds()
+                  .getOrDefault(name, Sets.filter(ids, id -> !hasOnlyExchangeRates(tables.get(id))));
+          result = result.requireTables(name, requiredIds);
+          result = sharesAllTables ? result.shareTables(requiredIds) : result;
         }
       }
     }
-    return result;
+    return result.limitSharing(result.sharedTableIds());
   }
 
   /** Returns the tables that {@code grant} must also share to open the dimension. */

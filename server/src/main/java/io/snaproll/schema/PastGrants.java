@@ -1,6 +1,8 @@
 package io.snaproll.schema;
 
-import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import io.snaproll.schema.GrantCompiler.GrantLimit;
 import java.util.HashMap;
 import java.util.List;
@@ -20,20 +22,17 @@ final class PastGrants {
     List<DeclaredView> views = versions.getFirst().views();
     Map<Integer, ViewGrant> grantsByQueryId = new HashMap<>();
     for (ViewSet version : versions) {
-      Map<Integer, Grant> limitsByLineageId = new HashMap<>();
-      Map<String, Grant> limitsByName = new HashMap<>();
-      for (GrantLimit limit : version.grantLimits()) {
-        limitsByLineageId.merge(limit.lineageId(), limit.grant(), Comparators::min);
-        limitsByName.merge(limit.viewName(), limit.grant(), Comparators::min);
-      }
+      ListMultimap<Integer, GrantLimit> limitsByLineageId =
+          Multimaps.index(version.grantLimits(), GrantLimit::lineageId);
+      ListMultimap<String, GrantLimit> limitsByName =
+          Multimaps.index(version.grantLimits(), GrantLimit::viewName);
       for (DeclaredView view : views) {
-        Grant limit =
-            Comparators.min(
-                limitsByLineageId.getOrDefault(view.lineageId(), Grant.ALL_ROWS),
-                limitsByName.getOrDefault(view.name(), Grant.ALL_ROWS));
-        grantsByQueryId.put(
-            view.queryId(),
-            grantsByQueryId.getOrDefault(view.queryId(), ViewGrant.NONE).limitTo(limit));
+        ViewGrant grant = grantsByQueryId.getOrDefault(view.queryId(), ViewGrant.NONE);
+        for (GrantLimit limit :
+            Iterables.concat(limitsByLineageId.get(view.lineageId()), limitsByName.get(view.name()))) {
+          grant = limit.narrowGrant(grant);
+        }
+        grantsByQueryId.put(view.queryId(), grant);
       }
       // A named view has a lower id than its replacement, and decides.
       for (DeclaredView view : version.views().reversed()) {
@@ -53,6 +52,9 @@ final class PastGrants {
           successorsByLineageId.getOrDefault(
               view.lineageId(), successorsByName.getOrDefault(view.name(), ViewGrant.NONE));
       ViewGrant grant = grantsByQueryId.getOrDefault(view.queryId(), ViewGrant.NONE);
+      if (successor.grant() == Grant.OWN_ROWS) {
+        grant = grant.limitSharing(successor.sharedTableIds());
+      }
       grantsById.put(
           view.id(),
           grant.limitTo(successor.grant()).closeDimensions(successor.closedDimensions()));

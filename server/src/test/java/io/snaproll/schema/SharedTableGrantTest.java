@@ -32,6 +32,21 @@ class SharedTableGrantTest {
       CREATE OR REPLACE VIEW costs AS SELECT seller_id, region, SUM(cost + tax) AS cost
         FROM orders JOIN products USING (sku) JOIN regions USING (region) GROUP BY 1, 2;
       """;
+  private static final String ISOLATED_COSTS =
+      """
+      VIEW costs AS SELECT seller_id, SUM(cost) AS cost
+        FROM orders JOIN products ON products.sku = orders.sku AND owner = seller_id GROUP BY 1;
+      """;
+  private static final String RATES =
+      """
+      CREATE TABLE rates (currency TEXT PRIMARY KEY, v INT NOT NULL, rate INT)
+        WITH (version_column = 'v');
+      """;
+  private static final String CONVERTED_COSTS =
+      """
+      CREATE OR REPLACE VIEW costs AS SELECT seller_id, SUM(%s) AS cost
+        FROM orders JOIN rates USING (currency) GROUP BY 1;
+      """;
   private static final String GRANT = "GRANT SELECT ON costs TO seller";
 
   private final List<Schema> versions =
@@ -114,6 +129,72 @@ class SharedTableGrantTest {
     assertThat(listOpenDimensions(versions.getLast())).containsExactly("seller_id", "region");
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void grantWithoutSharingClosesEarlierDefinitions(boolean isOfRelease4, boolean isDropped) {
+    if (isOfRelease4) {
+      replayChange(GRANT);
+    } else {
+      applyChange(GRANT + " SHARING products");
+    }
+    if (isDropped) {
+      applyChange("DROP VIEW costs; CREATE " + ISOLATED_COSTS);
+    } else {
+      applyChange("CREATE OR REPLACE " + ISOLATED_COSTS);
+      switchReplacements(true);
+    }
+    applyChange(GRANT + " SHARING products");
+    assertThat(listPastOpenDimensions(1)).containsExactly("seller_id", "region");
+
+    applyChange(GRANT);
+    assertThat(listPastOpenDimensions(1)).isEmpty();
+    assertThat(listOpenDimensions(versions.getLast())).containsExactly("seller_id");
+
+    applyChange(GRANT + " SHARING products");
+    assertThat(listPastOpenDimensions(1)).isEmpty();
+  }
+
+  @Test
+  void grantWithoutSharingBesideAReplacementClosesTheOldDefinition() {
+    applyChange(GRANT + " SHARING products");
+
+    applyChange("CREATE OR REPLACE " + ISOLATED_COSTS + GRANT);
+    assertThat(listOpenDimensions(versions.getLast())).isEmpty();
+
+    switchReplacements(true);
+    assertThat(listPastOpenDimensions(1)).isEmpty();
+    assertThat(listOpenDimensions(versions.getLast())).containsExactly("seller_id");
+  }
+
+  @Test
+  void droppedViewSharesNoMoreThanTheViewThatIsRenamedToItsName() {
+    applyChange(GRANT + " SHARING products; GRANT SELECT ON child TO seller");
+
+    applyChange("DROP VIEW costs; ALTER MATERIALIZED VIEW child RENAME TO costs");
+
+    assertThat(listPastOpenDimensions(1)).isEmpty();
+  }
+
+  @Test
+  void grantWithoutSharingKeepsEarlierDefinitionsWithExchangeRatesOpen() {
+    applyChange(RATES + CONVERTED_COSTS.formatted("rate") + GRANT);
+    switchReplacements(true);
+
+    applyChange("CREATE OR REPLACE " + ISOLATED_COSTS + GRANT);
+    switchReplacements(true);
+
+    assertThat(listPastOpenDimensions(2)).containsExactly("seller_id");
+  }
+
+  @Test
+  void replacementDoesNotInheritAFormerTableOfExchangeRates() {
+    applyChange(RATES + CONVERTED_COSTS.formatted("rate") + GRANT);
+    switchReplacements(true);
+    applyChange("ALTER TABLE rates ADD owner INT, ADD margin INT");
+
+    assertRefused(CONVERTED_COSTS.formatted("margin"), GRANT + " SHARING rates.");
+  }
+
   /** Nothing tells this grant from one that shows only a product's category. */
   @Test
   @ExpectedFailure("the dimensions that show any owner's costs")
@@ -157,6 +238,10 @@ class SharedTableGrantTest {
     assertThat(versions.getLast().sellerViews()).hasToString("[child]");
     assertThat(versions.getFirst().withLastGrants(versions).sellerViews())
         .hasSize(isReplaced ? 0 : 1);
+  }
+
+  private List<String> listPastOpenDimensions(int version) {
+    return listOpenDimensions(versions.get(version).withLastGrants(versions));
   }
 
   private static List<String> listOpenDimensions(Schema schema) {
