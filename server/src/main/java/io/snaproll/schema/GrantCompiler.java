@@ -171,7 +171,10 @@ final class GrantCompiler {
     ViewGrant inherited = grant.withFallback(null);
     if (previous.queryId() != replacement.queryId()) {
       // Release 4 decided by the new plan alone.
-      inherited = script.hasRelease5Rules() ? inherited.clearRequiredTables() : new ViewGrant(grant.grant(), grant.filterColumn(), grant.sharedTableIds());
+      inherited =
+          script.hasRelease5Rules()
+              ? inherited.clearRequiredTables()
+              : new ViewGrant(grant.grant(), grant.filterColumn(), grant.sharedTableIds());
     }
     grants.put(replacement.id(), applySharing(replacement, inherited));
   }
@@ -218,7 +221,10 @@ final class GrantCompiler {
   private GrantLimit createLimit(DeclaredView view, ViewGrant stated) {
     boolean limitsSharing = stated.grant() == Grant.OWN_ROWS && script.hasRelease5Rules();
     return new GrantLimit(
-        view.lineageId(), view.name(), stated.grant(), limitsSharing ? stated.sharedTableIds() : null);
+        view.lineageId(),
+        view.name(),
+        stated.grant(),
+        limitsSharing ? stated.sharedTableIds() : null);
   }
 
   /** A GRANT that follows a replacement in one script opens no more of the old definition. */

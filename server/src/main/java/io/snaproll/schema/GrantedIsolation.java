@@ -125,7 +125,8 @@ final class GrantedIsolation {
           Set<Integer> requiredIds =
               grant
                   .requiredTableIds()
-                  .getOrDefault(name, Sets.filter(ids, id -> !hasOnlyExchangeRates(tables.get(id))));
+                  .getOrDefault(
+                      name, Sets.filter(ids, id -> !hasOnlyExchangeRates(tables.get(id))));
           result = result.requireTables(name, requiredIds);
           result = sharesAllTables ? result.shareTables(requiredIds) : result;
         }

@@ -29,7 +29,8 @@ final class PastGrants {
       for (DeclaredView view : views) {
         ViewGrant grant = grantsByQueryId.getOrDefault(view.queryId(), ViewGrant.NONE);
         for (GrantLimit limit :
-            Iterables.concat(limitsByLineageId.get(view.lineageId()), limitsByName.get(view.name()))) {
+            Iterables.concat(
+                limitsByLineageId.get(view.lineageId()), limitsByName.get(view.name()))) {
           grant = limit.narrowGrant(grant);
         }
         grantsByQueryId.put(view.queryId(), grant);

@@ -70,10 +70,12 @@ record ViewGrant(
   ViewGrant limitTo(Grant limit) {
     return limit.includes(grant)
         ? this
-        : new ViewGrant(limit, filterColumn, sharedTableIds, requiredTableIds, closedDimensions, null);
+        : new ViewGrant(
+            limit, filterColumn, sharedTableIds, requiredTableIds, closedDimensions, null);
   }
 
   ViewGrant withFallback(@Nullable ViewGrant newFallback) {
-    return new ViewGrant(grant, filterColumn, sharedTableIds, requiredTableIds, closedDimensions, newFallback);
+    return new ViewGrant(
+        grant, filterColumn, sharedTableIds, requiredTableIds, closedDimensions, newFallback);
   }
 }

@@ -55,7 +55,8 @@ public final class CheckpointCatalog {
             checkpoints,
             segments,
             () -> log.getState().getLatest().id(),
-            environment::nextRandomLong);
+            environment::nextRandomLong,
+            key -> log.getState().getExpiredSegments().keys().contains(key));
     ioExecutor = environment.createExecutor("checkpoint-read", IO_THREAD_COUNT);
   }
 

@@ -61,6 +61,9 @@ final class CheckpointWriter {
   private final LongSupplier latestSnapshotId;
   private final LongSupplier nonces;
 
+  /** Tests whether the log has permitted a segment's deletion, so that none may inherit it. */
+  private final Predicate<String> isSegmentExpired;
+
   /** The checkpoints have the views of this snapshot. */
   private final long targetId;
 
@@ -75,12 +78,14 @@ final class CheckpointWriter {
       ShardCheckpoints checkpoints,
       SegmentCache segments,
       LongSupplier latestSnapshotId,
-      LongSupplier nonces) {
+      LongSupplier nonces,
+      Predicate<String> isSegmentExpired) {
     this.lake = lake;
     this.checkpoints = checkpoints;
     this.segments = segments;
     this.latestSnapshotId = latestSnapshotId;
     this.nonces = nonces;
+    this.isSegmentExpired = isSegmentExpired;
     targetId = ChangeFeed.END_OF_LOG;
     isCancelled = () -> false;
     conversionPermits = new Semaphore(MAX_CONCURRENT_CONVERSION_COUNT);
@@ -101,6 +106,7 @@ final class CheckpointWriter {
     segments = other.segments;
     latestSnapshotId = other.latestSnapshotId;
     nonces = other.nonces;
+    isSegmentExpired = other.isSegmentExpired;
     conversionPermits = other.conversionPermits;
     this.targetId = targetId;
   }
@@ -283,7 +289,8 @@ final class CheckpointWriter {
     List<SegmentReference> chain = shared.segments();
     // A power loss can bring back an expired checkpoint, whose segments only this node still has.
     for (SegmentReference segment : chain) {
-      if (lake.store().getRange(segment.key(), 0, 1) == null) {
+      if (isSegmentExpired.test(segment.key())
+          || lake.store().getRange(segment.key(), 0, 1) == null) {
         checkpoints.deleteWithSegment(
             shared.shardId(),
             segment.key(),
@@ -313,7 +320,8 @@ final class CheckpointWriter {
             legacyContent == null
                 ? stored.checkpoint()
                 : convertLegacy(shardId, id, legacyContent).publish(id);
-        if (checkpoints.keepsViewsOf(parent, targetId)) {
+        if (checkpoints.keepsViewsOf(parent, targetId)
+            && parent.segments().stream().map(SegmentReference::key).noneMatch(isSegmentExpired)) {
           return parent;
         }
       }

@@ -29,6 +29,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -42,6 +43,7 @@ public final class CheckpointFixture {
   public record Traffic(int requestCount, long readBytes, long writtenBytes) {}
 
   final Lake lake;
+  final Set<String> expiredSegmentKeys = new HashSet<>();
   ShardCheckpoints checkpoints;
   SegmentCache segments;
   CheckpointWriter writer;
@@ -89,7 +91,7 @@ public final class CheckpointFixture {
   static CheckpointWriter createWriter(Lake lake, Path localDirectory) {
     ShardCheckpoints checkpoints = new ShardCheckpoints(lake, _ -> false);
     SegmentCache segments = new SegmentCache(localDirectory, lake.store(), checkpoints, () -> 0);
-    return new CheckpointWriter(lake, checkpoints, segments, () -> 0, () -> 0);
+    return new CheckpointWriter(lake, checkpoints, segments, () -> 0, () -> 0, _ -> false);
   }
 
   static Retention createRetention(long oldestSnapshotId, long... pinnedIds) {
@@ -111,7 +113,12 @@ public final class CheckpointFixture {
     segments = new SegmentCache(localDirectory, lake.store(), checkpoints, () -> 0);
     writer =
         new CheckpointWriter(
-            lake, checkpoints, segments, () -> rollups.shards[0].snapshotId(), () -> nextNonce++);
+            lake,
+            checkpoints,
+            segments,
+            () -> rollups.shards[0].snapshotId(),
+            () -> nextNonce++,
+            expiredSegmentKeys::contains);
     checkpoints.listAllShards();
   }
 

@@ -323,6 +323,34 @@ class ShardCheckpointsTest {
   }
 
   @Test
+  void separatesNoHoldFromACheckpointWithAnExpiredSegment() throws IOException {
+    fixture.writeCheckpoints(commitHistory(), 0);
+    writeEveryTenthCheckpoint(30);
+    fixture.expiredSegmentKeys.add(
+        fixture.checkpoints.findKnown(0, 21).segments().getFirst().key());
+
+    fixture.separateHolds(30, 15);
+
+    assertThat(listIds()).doesNotContain(15L);
+  }
+
+  @Test
+  void inheritsNoExpiredSegment() throws IOException {
+    long parentId = commitHistory();
+    fixture.writeCheckpoints(parentId, 0);
+    String expiredKey = fixture.checkpoints.findKnown(0, parentId).segments().getFirst().key();
+    fixture.expiredSegmentKeys.add(expiredKey);
+    long id = commitAmendments(10);
+
+    fixture.writeCheckpoints(id, 0);
+
+    assertThat(fixture.checkpoints.findKnown(0, id).hasSegment(expiredKey)).isFalse();
+    fixture.lake.store().delete(expiredKey);
+    fixture.replaceDisk();
+    assertArchivedTotal(id);
+  }
+
+  @Test
   void restoreCopiesATableThatFitsHoweverManyLayersRepeatItsSeries() throws IOException {
     long id = 0;
     for (int i = 1; i <= 70; i++) {
@@ -551,7 +579,12 @@ class ShardCheckpointsTest {
         new SegmentCache(fixture.localDirectory, slowStore, fixture.checkpoints, clockMillis::get);
     fixture.writer =
         new CheckpointWriter(
-            fixture.lake, fixture.checkpoints, fixture.segments, () -> 0, random::nextLong);
+            fixture.lake,
+            fixture.checkpoints,
+            fixture.segments,
+            () -> 0,
+            random::nextLong,
+            _ -> false);
 
     writeEveryTenthCheckpoint(30);
 
@@ -570,7 +603,12 @@ class ShardCheckpointsTest {
             fixture.localDirectory, fixture.lake.store(), fixture.checkpoints, clockMillis::get);
     fixture.writer =
         new CheckpointWriter(
-            fixture.lake, fixture.checkpoints, fixture.segments, () -> 0, random::nextLong);
+            fixture.lake,
+            fixture.checkpoints,
+            fixture.segments,
+            () -> 0,
+            random::nextLong,
+            _ -> false);
     try (var _ = fixture.segments.retainFiles()) {
       writeEveryTenthCheckpoint(100);
       fixture.evictShards(100, 0);
@@ -636,7 +674,12 @@ class ShardCheckpointsTest {
         new SegmentCache(fixture.localDirectory, store, fixture.checkpoints, () -> 0);
     fixture.writer =
         new CheckpointWriter(
-            fixture.lake, fixture.checkpoints, fixture.segments, () -> 0, random::nextLong);
+            fixture.lake,
+            fixture.checkpoints,
+            fixture.segments,
+            () -> 0,
+            random::nextLong,
+            _ -> false);
     long id = commitHistory();
 
     assertThatThrownBy(() -> fixture.writeCheckpoints(id, id))
