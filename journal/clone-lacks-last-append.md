@@ -10,10 +10,13 @@
 A clone is of one moment, so one that has the entry has the sentinel too. The count of requests is unchanged. The check of the next sentinel's write reads the entry too, so a renewal cannot adopt the clone.
 A missing entry at or below the log's boundary has expired, and the sentinel then decides.
 
+**A wrong first version** read only one byte of the entry. Another independent tester ran a second node on a clone of 30 s until its log ended at the same id. The leader took that entry for its own, and acknowledged three writes that the original lacked, which release 0.4.0 had refused.
+The check now compares the content, which has the random ids of its proposals.
+
 **What remains.**
 
 - An append that overlaps the write of a sentinel has no order with it, so the sentinel is read.
 - A node that only received an entry does not look for it. If it takes the leadership within its sentinel's life, it can append after the hole. `CommitLogTest.appendFailsIfTheStoreLacksThePreviousEntry` is still expected to fail.
 - A clone that has every entry is accepted, and later commits are only there.
 
-**Tests.** `ClonedStoreTest.nodeRefusesARecentCloneThatLacksItsAppend`, `checkReadsTheLastAppendInsteadOfTheSentinel` and `appendThatCleanupHasDeletedRevealsNoClone`.
+**Tests.** `ClonedStoreTest.nodeRefusesARecentCloneThatLacksItsAppend`, `nodeRefusesACloneInWhichAnotherWriterHasAppendedTheSameId`, `checkReadsTheLastAppendInsteadOfTheSentinel` and `appendThatCleanupHasDeletedRevealsNoClone`.

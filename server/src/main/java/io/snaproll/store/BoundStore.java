@@ -189,7 +189,7 @@ public final class BoundStore implements ObjectStore {
   public boolean putIfAbsent(String key, byte[] content) throws IOException {
     checkBeforeConditionalWrite();
     long gapCount = sentinels.getGapCount();
-    Sentinels.Append append = sentinels.beginAppend(key);
+    Sentinels.Append append = sentinels.beginAppend(key, content);
     boolean created = store.putIfAbsent(key, content);
     checkContinuity(gapCount);
     if (created && key.startsWith(StoreKeys.ENTRY_PREFIX)) {

@@ -1,6 +1,7 @@
 package io.snaproll.store;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * have, and that the peers have looked for. The daily cleanup deletes it.
  *
  * <p>A log entry that the process has appended after its own sentinel is read instead of it. A
- * clone that has the entry has the sentinel too, and one that lacks it has lost a commit.
+ * clone that has its content has the sentinel too, and one that lacks it has lost a commit.
  *
  * <p>A writer numbers its other sentinels, and deletes one only after {@link #RETAINED_COUNT} later
  * ones. So that many later ones count in place of an announced one. A clone cannot collect them,
@@ -69,7 +70,7 @@ final class Sentinels {
   }
 
   /** A log entry whose write began after that of {@code sentinelKey} was confirmed. */
-  record Append(String key, @Nullable String sentinelKey) {}
+  record Append(String key, ByteBuffer content, @Nullable String sentinelKey) {}
 
   private final ObjectStore store;
   private final LongSupplier clockMillis;
@@ -134,8 +135,8 @@ final class Sentinels {
   }
 
   /** Call it before the write of the log entry {@code key}. */
-  Append beginAppend(String key) {
-    return new Append(key, Objects.requireNonNull(own.get()).key());
+  Append beginAppend(String key, byte[] content) {
+    return new Append(key, ByteBuffer.wrap(content), Objects.requireNonNull(own.get()).key());
   }
 
   /** Call it once a check has followed the successful write. */
@@ -154,7 +155,9 @@ final class Sentinels {
     String key = Objects.requireNonNull(own.get()).key();
     Append append = confirmedAppend;
     if (key != null && append != null && key.equals(append.sentinelKey())) {
-      if (store.getRange(append.key(), 0, 1) != null) {
+      // Another node may have appended an entry with this id to a clone.
+      byte[] content = store.get(append.key());
+      if (content != null && append.content().equals(ByteBuffer.wrap(content))) {
         return true;
       }
       if (!StoreKeys.isExpiredEntry(

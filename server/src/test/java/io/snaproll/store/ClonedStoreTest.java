@@ -64,6 +64,16 @@ class ClonedStoreTest {
   }
 
   @Test
+  void nodeRefusesACloneInWhichAnotherWriterHasAppendedTheSameId() throws IOException {
+    ObjectStore clone = cloneStore();
+    store.renewSentinel();
+    appendEntry(1);
+    clone.putIfAbsent(formatEntryKey(1), new byte[] {CONTENT[0], 2});
+
+    assertAppendIsRefused(clone);
+  }
+
+  @Test
   void checkReadsTheLastAppendInsteadOfTheSentinel() throws IOException {
     requestCount.set(0);
     appendEntry(1);
