@@ -9,5 +9,6 @@
 **Fix.** Each key is parsed by itself, and ignored if that fails (section 5 of the RFC). A fetch has 10 s in all.
 
 A second tester put `1e999`, or 300 nested arrays, into one member. The library's parser still refused the whole set for that. A streaming parser that converts no value now cuts the set into its members' texts.
+A third found that this parser refused a byte order mark, which release 4 had read, and an unpaired surrogate in a name. It now parses a copy in which both are masked.
 
-**Tests.** `IdentityProviderTest.rotatesKeysBesideAnUnsupportedOne` and `reloadEndsWhenTheProviderSendsItsBodyTooSlowly`.
+**Tests.** `IdentityProviderTest.rotatesKeysBesideAnUnsupportedOne`, `readsASetThatStartsWithAByteOrderMark` and `reloadEndsWhenTheProviderSendsItsBodyTooSlowly`.

@@ -151,8 +151,9 @@ public final class ProviderKeys {
   /** Returns the text of each object in {@code keys}. It converts no value and does not recurse. */
   private static List<String> splitMembers(String set) throws IOException {
     List<String> members = null;
-    try (JsonParser parser =
-        SET_FACTORY.createParser(ObjectReadContext.empty(), set.toCharArray())) {
+    // The parser refuses a byte order mark and unpaired surrogates. Masking them keeps the offsets.
+    char[] masked = set.replace('\uFEFF', ' ').replaceAll("\\\\u[dD]", "\\\\u0").toCharArray();
+    try (JsonParser parser = SET_FACTORY.createParser(ObjectReadContext.empty(), masked)) {
       checkState(parser.nextToken() == JsonToken.START_OBJECT, "the set is not a JSON object");
       for (String name = parser.nextName(); name != null; name = parser.nextName()) {
         if (parser.nextToken() != JsonToken.START_ARRAY || !name.equals("keys")) {

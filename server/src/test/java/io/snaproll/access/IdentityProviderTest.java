@@ -194,6 +194,7 @@ final class IdentityProviderTest {
             "7",
             "null",
             "{'kty':'RSA','exp':1e999}",
+            "{'\\ud800':1}",
             "{'kid':'\u00e9','kid':'twice'}",
             "{'exp':%s}".formatted("9".repeat(100_000)),
             "{'%s':1}".formatted("x".repeat(100_000)),
@@ -218,6 +219,19 @@ final class IdentityProviderTest {
     assertThat(authenticator.authenticate(signClaims(ADMIN_CLAIMS, newKey)).role())
         .isEqualTo(AccessRole.ADMIN);
     assertRefused(authenticator, oldToken, "kid='a'");
+  }
+
+  @Test
+  void readsASetThatStartsWithAByteOrderMark() throws Exception {
+    TokenAuthenticator authenticator = createAuthenticator(ClaimMapping.DEFAULT);
+    ECKey newKey = new ECKeyGenerator(Curve.P_256).keyID("b").generate();
+    Files.writeString(Path.of(writeKeys()), "\uFEFF{\"keys\":[%s]}".formatted(newKey.toPublicJWK()));
+
+    keys.reloadIfDue(0);
+
+    assertThat(authenticator.authenticate(signClaims(ADMIN_CLAIMS, newKey)).role())
+        .isEqualTo(AccessRole.ADMIN);
+    assertRefused(authenticator, signClaims(ADMIN_CLAIMS, key), "kid='a'");
   }
 
   @Test
