@@ -12,6 +12,7 @@ import io.snaproll.schema.syntax.Expression.Slot;
 import io.snaproll.schema.syntax.Operator;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  *   <li><em>Owned:</em> the conditions equate one of its values with the dimension. A column that
  *       has the dimension's name claims its row for that value, so it must be such a value.
  *   <li>A <em>child:</em> its row names a unique key of an owned table or of another child, as a
- *       refund names its order.
+ *       refund names its order. If it names only a part, which a constant completes, the row may be
+ *       any seller's, so a {@link ViewGrant} must share it.
  *   <li><em>Reference data:</em> other rows name its unique key, as an order names an exchange
  *       rate; nothing aggregates it before that; and it is none of the {@link SellerTables}. No
  *       proof shows that its rows are public, so a {@link ViewGrant} must share it.
@@ -67,6 +69,7 @@ final class SellerIsolation {
   private final List<Table> tables;
   private final Supplier<Set<Integer>> sellerTableIds;
   private final Map<Integer, Key> keysByTableId = new HashMap<>();
+  private final Set<Integer> sharedChildIds = new HashSet<>();
 
   private SellerIsolation(
       String dimensionName,
@@ -89,7 +92,7 @@ final class SellerIsolation {
   }
 
   /**
-   * Returns the tables that the proof uses as reference data, or null if there is no proof.
+   * Returns the tables that a grant must share, or null if there is no proof.
    *
    * @param otherSellerTableIds no reference data, whatever follows from {@code tables}
    */
@@ -102,7 +105,9 @@ final class SellerIsolation {
     boolean checksClaims = view.streamTables().count() > 1 || hasRank(view);
     var proof = new SellerIsolation(dimensionName, checksClaims, tables, otherSellerTableIds);
     return proof.isDivided(view, new Key(List.of(Set.of(dimension)), List.of()), List.of())
-        ? Maps.filterValues(proof.keysByTableId, REFERENCE::equals).keySet()
+        ? Sets.union(
+            Maps.filterValues(proof.keysByTableId, REFERENCE::equals).keySet(),
+            proof.sharedChildIds)
         : null;
   }
 
@@ -215,7 +220,7 @@ final class SellerIsolation {
       for (int i = 0; i < graph.inputs.size(); i++) {
         Key key =
             (dividedMask & (1L << i)) == 0
-                ? findParentKey(graph, equalities, conditions, dividedMask, i)
+                ? findParentKey(graph, equalities, conditions, dividedMask, i, false)
                 : null;
         if (key != null) {
           if (!isDivided(graph.inputs.get(i), key, graph.localize(conditions, i))) {
@@ -225,6 +230,7 @@ final class SellerIsolation {
         }
       }
     }
+    addSharedChildren(graph, equalities, conditions, ownedMask, dividedMask & ~ownedMask);
     long knownMask = dividedMask;
     for (long previousMask = 0; previousMask != knownMask; ) {
       long mask = knownMask;
@@ -246,13 +252,38 @@ final class SellerIsolation {
     return knownMask == graph.getFullMask();
   }
 
+  /** Records the inputs of {@code childMask} that no chain of whole keys ties to an owned input. */
+  private void addSharedChildren(
+      JoinGraph graph,
+      Equalities equalities,
+      List<Expression> conditions,
+      long ownedMask,
+      long childMask) {
+    long tiedMask = ownedMask;
+    for (long previousMask = 0; previousMask != tiedMask; ) {
+      previousMask = tiedMask;
+      for (int i = 0; i < graph.inputs.size(); i++) {
+        if ((childMask & ~tiedMask & (1L << i)) != 0
+            && findParentKey(graph, equalities, conditions, tiedMask, i, true) != null) {
+          tiedMask |= 1L << i;
+        }
+      }
+    }
+    for (int i = 0; i < graph.inputs.size(); i++) {
+      if ((childMask & ~tiedMask & (1L << i)) != 0) {
+        graph.inputs.get(i).streamTables().map(Table::id).forEach(sharedChildIds::add);
+      }
+    }
+  }
+
   /** Returns the values by which an input names a unique key of one of {@code dividedMask}. */
   private static @Nullable Key findParentKey(
       JoinGraph graph,
       Equalities equalities,
       List<Expression> conditions,
       long dividedMask,
-      int childIndex) {
+      int childIndex,
+      boolean requiresWholeKey) {
     List<Set<Expression>> classes =
         equalities.listPairs().stream()
             .map(List::getFirst)
@@ -269,7 +300,9 @@ final class SellerIsolation {
           shared.stream().flatMap(set -> graph.localize(set, parentIndex).stream()).toList();
       if ((dividedMask & (1L << i)) != 0
           && !shared.isEmpty()
-          && Uniqueness.isUnique(parent, parentValues, graph.localize(conditions, i))) {
+          && (requiresWholeKey
+              ? Uniqueness.isWholeKey(parent, parentValues, graph.localize(conditions, i))
+              : Uniqueness.isUnique(parent, parentValues, graph.localize(conditions, i)))) {
         return new Key(shared, parent.streamTables().limit(1).map(Table::id).toList())
             .transform(set -> graph.localize(set, childIndex));
       }

@@ -21,19 +21,50 @@ import java.util.stream.IntStream;
  * that pass some {@code conditions}, have the same {@code values}. Two NULLs are the same.
  */
 final class Uniqueness {
-  private Uniqueness() {}
+  private static final Uniqueness WITH_CONSTANTS = new Uniqueness(true);
+  private static final Uniqueness WITHOUT_CONSTANTS = new Uniqueness(false);
+
+  /** Whether an equality with a constant can fix a column of a key. */
+  private final boolean usesConstants;
+
+  private Uniqueness(boolean usesConstants) {
+    this.usesConstants = usesConstants;
+  }
 
   static boolean isUnique(
       Relation relation, Collection<Expression> values, List<Expression> conditions) {
+    return WITH_CONSTANTS.proveUnique(relation, values, conditions);
+  }
+
+  /**
+   * For the inner join of the inputs of {@code mask}, under those conditions that read no other.
+   */
+  static boolean isUnique(
+      JoinGraph graph,
+      List<Field> fields,
+      long mask,
+      Collection<Expression> values,
+      List<Expression> allConditions) {
+    return WITH_CONSTANTS.proveUnique(graph, fields, mask, values, allConditions);
+  }
+
+  /** Returns whether {@code values} are a whole key, so that no constant needs to complete it. */
+  static boolean isWholeKey(
+      Relation relation, Collection<Expression> values, List<Expression> conditions) {
+    return WITHOUT_CONSTANTS.proveUnique(relation, values, conditions);
+  }
+
+  private boolean proveUnique(
+      Relation relation, Collection<Expression> values, List<Expression> conditions) {
     Set<Expression> fixed =
         new Equalities(relation.fields(), conditions)
-            .findDeterminedValues(values, Expressions::isConstant);
+            .findDeterminedValues(values, value -> usesConstants && Expressions.isConstant(value));
     return switch (relation) {
       case Relation.TableRows(Table table, _) ->
           table.keyColumnIndexes().stream().map(Slot::new).allMatch(fixed::contains);
       case Relation.Select select -> {
         List<Expression> columns = Term.listExpressions(select.values());
-        yield isUnique(
+        yield proveUnique(
             select.input(),
             Expressions.substituteSlots(fixed, columns),
             FlatSelect.combineFilters(select, conditions));
@@ -59,7 +90,7 @@ final class Uniqueness {
         JoinGraph graph = new JoinGraph(join);
         yield switch (join.type()) {
           case INNER ->
-              isUnique(
+              proveUnique(
                   graph,
                   join.fields(),
                   graph.getFullMask(),
@@ -72,10 +103,7 @@ final class Uniqueness {
     };
   }
 
-  /**
-   * For the inner join of the inputs of {@code mask}, under those conditions that read no other.
-   */
-  static boolean isUnique(
+  private boolean proveUnique(
       JoinGraph graph,
       List<Field> fields,
       long mask,
@@ -91,12 +119,15 @@ final class Uniqueness {
       previousMask = knownMask;
       Set<Expression> fixed =
           equalities.findDeterminedValues(
-              values, value -> (graph.findMask(value) & ~knownMask) == 0);
+              values,
+              value ->
+                  (graph.findMask(value) & ~knownMask) == 0
+                      && (usesConstants || !Expressions.isConstant(value)));
       for (int i = 0; i < graph.inputs.size(); i++) {
         List<Expression> inputValues = graph.localize(fixed, i);
         if ((mask & ~fixedMask & (1L << i)) != 0
             && !inputValues.equals(triedValues.put(i, inputValues))
-            && isUnique(graph.inputs.get(i), inputValues, graph.localize(conditions, i))) {
+            && proveUnique(graph.inputs.get(i), inputValues, graph.localize(conditions, i))) {
           fixedMask |= 1L << i;
         }
       }
@@ -125,34 +156,36 @@ final class Uniqueness {
     return relation instanceof Relation.TableRows && isUnique(relation, keys, List.of());
   }
 
-  private static boolean isUniqueRank(
+  private boolean isUniqueRank(
       Relation.Rank rank, Set<Expression> fixed, List<Expression> conditions) {
     Slot rankSlot = new Slot(rank.input().fields().size());
     if (rank.function() == ViewPlan.RankFunction.ROW_NUMBER
-        && fixed.contains(rankSlot)
+        && new Equalities(rank.fields(), conditions)
+            .findDeterminedValues(fixed, Expressions::isConstant)
+            .contains(rankSlot)
         && rank.partition().stream()
             .map(key -> key.expression().replace(v -> fixed.contains(v) ? Expressions.ZERO : null))
             .allMatch(Expressions::isConstant)) {
       return true;
     }
     Predicate<Expression> readsOnlyInput = value -> !value.contains(rankSlot::equals);
-    return isUnique(
+    return proveUnique(
         rank.input(),
         fixed.stream().filter(readsOnlyInput).toList(),
         conditions.stream().filter(readsOnlyInput).toList());
   }
 
-  private static boolean isUniqueLeftJoin(
+  private boolean isUniqueLeftJoin(
       Relation.Join join, JoinGraph graph, Set<Expression> fixed, List<Expression> conditions) {
     Set<Expression> matchedValues =
         new Equalities(join.fields(), graph.conditions)
             .findDeterminedValues(fixed, value -> graph.findMask(value) <= 1);
-    return isUnique(join.left(), graph.localize(fixed, 0), graph.localize(conditions, 0))
+    return proveUnique(join.left(), graph.localize(fixed, 0), graph.localize(conditions, 0))
         && isUnique(join.right(), graph.localize(matchedValues, 1), List.of());
   }
 
   /** The two sides must be unique on keys that are never NULL, and their COALESCE be fixed. */
-  private static boolean isUniqueFullJoin(JoinGraph graph, Set<Expression> fixed) {
+  private boolean isUniqueFullJoin(JoinGraph graph, Set<Expression> fixed) {
     List<Field> fields =
         Expressions.concat(graph.inputs.getFirst().fields(), graph.inputs.getLast().fields());
     List<Expression> keys = new ArrayList<>();
@@ -167,11 +200,11 @@ final class Uniqueness {
       keys.addAll(pairs.getFirst());
     }
     return IntStream.range(0, 2)
-        .allMatch(i -> isUnique(graph.inputs.get(i), graph.localize(keys, i), List.of()));
+        .allMatch(i -> proveUnique(graph.inputs.get(i), graph.localize(keys, i), List.of()));
   }
 
   /** A fixed column must have another text literal in each input. */
-  private static boolean isUniqueUnion(Relation.Union union, Set<Expression> fixed) {
+  private boolean isUniqueUnion(Relation.Union union, Set<Expression> fixed) {
     List<FlatSelect> branches = FlatSelect.listBranches(union);
     return fixed.stream()
             .filter(Slot.class::isInstance)
@@ -186,7 +219,7 @@ final class Uniqueness {
         && branches.stream()
             .allMatch(
                 branch ->
-                    isUnique(
+                    proveUnique(
                         branch.base(),
                         Expressions.substituteSlots(fixed, branch.values()),
                         branch.filters()));

@@ -225,7 +225,8 @@ final class IdentityProviderTest {
   void readsASetThatStartsWithAByteOrderMark() throws Exception {
     TokenAuthenticator authenticator = createAuthenticator(ClaimMapping.DEFAULT);
     ECKey newKey = new ECKeyGenerator(Curve.P_256).keyID("b").generate();
-    Files.writeString(Path.of(writeKeys()), "\uFEFF{\"keys\":[%s]}".formatted(newKey.toPublicJWK()));
+    Files.writeString(
+        Path.of(writeKeys()), "\uFEFF{\"keys\":[%s]}".formatted(newKey.toPublicJWK()));
 
     keys.reloadIfDue(0);
 

@@ -195,6 +195,29 @@ class SharedTableGrantTest {
     assertRefused(CONVERTED_COSTS.formatted("margin"), GRANT + " SHARING rates.");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "orders JOIN products USING (sku) WHERE id = 1",
+        "listings JOIN products USING (sku) WHERE seller_id = 1",
+        "(SELECT * FROM listings WHERE seller_id = 1) l JOIN products USING (sku)",
+        "listings l JOIN orders o ON o.id = 1 AND o.seller_id = l.seller_id AND l.seller_id = 1"
+            + " LEFT JOIN products p ON p.sku = l.sku"
+      })
+  void filterOnAConstantSharesNoTable(String from) {
+    applyChange(
+        """
+        CREATE TABLE listings (seller_id INT, sku INT, v INT NOT NULL, PRIMARY KEY (seller_id, sku))
+          WITH (version_column = 'v');
+        CREATE VIEW filtered AS SELECT %s, SUM(cost) AS cost FROM %s GROUP BY 1
+        """
+            .formatted(from.startsWith("listings l") ? "l.seller_id" : "seller_id", from));
+    String grant = "GRANT SELECT ON filtered TO seller";
+
+    assertRefused(grant, grant + " SHARING products.");
+    applyChange(grant + " SHARING products");
+  }
+
   /** Nothing tells this grant from one that shows only a product's category. */
   @Test
   @ExpectedFailure("the dimensions that show any owner's costs")
