@@ -12,6 +12,7 @@ import io.snaproll.common.Json;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Outcome;
 import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.testing.ExpectedFailure;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
@@ -149,6 +150,27 @@ class ViewDefectReadTest {
               "SELECT md5(channel) FROM visits")) {
         assertThat(sendSql(server, sql, snapshotId)).as(sql).contains("dropped columns [channel]");
       }
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the status of a read at an expired snapshot")
+  void reportsTheExpiryOfASnapshotBeforeARefresh() throws Exception {
+    try (ViewServer server = new ViewServer(directory, 500)) {
+      long expiredId = server.commitSale(1, 7, 100);
+      applyChange(server, "REFRESH MATERIALIZED VIEW totals");
+      long refreshedId = server.commitSale(1, 7, 100);
+      while (getCluster(server).state().getOldestRetainedSnapshotId() <= refreshedId) {
+        server.node.waitUntilVisible(server.commitSale(1, 7, 100));
+      }
+      applyChange(server, "REFRESH MATERIALIZED VIEW days");
+
+      assertThat(
+              server
+                  .send(Caller.LOCAL, "/v1/rollups/totals?snapshot=" + expiredId, "")
+                  .statusCode())
+          .as("the status of a read at an expired snapshot")
+          .isEqualTo(410);
     }
   }
 

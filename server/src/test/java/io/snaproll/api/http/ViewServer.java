@@ -70,8 +70,12 @@ final class ViewServer implements AutoCloseable {
   private long nextVersion;
 
   ViewServer(Path directory) throws Exception {
+    this(directory, 600_000);
+  }
+
+  ViewServer(Path directory, long snapshotRetentionMillis) throws Exception {
     secrets = createSecrets(directory, "secret");
-    node = new TestNode(directory.resolve("lake"), SCHEMA, 600_000, (_, _) -> {});
+    node = new TestNode(directory.resolve("lake"), SCHEMA, snapshotRetentionMillis, (_, _) -> {});
     waitUntil(node.getNode()::isReady, TIMEOUT);
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     NodeMetrics metrics = new NodeMetrics(node.getNode(), Path.of(""), new PrometheusRegistry());
