@@ -10,7 +10,7 @@ A machine has about 24 GB of free disk. At 82M events one replica of the index h
 So the smallest cluster with room for 500M has five machines that ingest and merge, three that serve, six for MinIO, and one for the generator.
 
 **Answers.** The peak held for 10 minutes on 556M to 609M events, with no tile refused. **Visibility misses 1 s at p99**, as it does on 80M with this store.
-A tile takes 6% more processor time, and an event 20% more. A hot seller costs nothing. A killed merge node delays commits by up to 19 s, which **misses 3 s, and the 10 s that are promised**.
+A tile takes 6% more processor time, and an event 20% more. A hot seller costs nothing. A killed merge node delays commits by up to 19 s, which **misses 3 s**.
 The cluster had 58 vCPUs for 100 minutes. All 1,062,455 checked answers equalled the model, and so did every group at 546M and at 629M events, 144M in the end.
 
 ## Method
@@ -87,7 +87,7 @@ At 500M to 550M events, on c104b758 and a few later commits, with [the fix of th
 | fault | tiles | events | recovery |
 | --- | --- | --- | --- |
 | A merge node is killed, and stays away | None refused or failed | 78,000/s; visible p99 3 to 10 s, at worst 19 s, for 90 s | The survivors downloaded 15 GB in 100 s, and were current after 135 s |
-| It returns with an empty disk | None refused or failed | The full rate; visible p99 1.4 to 3.8 s in the first minute | Ready 253 s after it listened, of which the download of 15 GB took 240 s |
+| It returns with an empty disk | None refused or failed | The full rate; visible p99 up to 3.8 s | Ready 253 s after it listened, of which the download of 15 GB took 240 s |
 | The serving node that relays to the others is killed | 5,695 failed, which is its share of 0.9 s | The full rate; visible p99 1.9 s | |
 | It returns with an empty disk | **31,415 refused in the 25 s after it was ready** | The full rate; visible p99 up to 2.3 s | Ready 75 s after it listened, of which the download of 4.9 GB took 54 s |
 | All eight are killed without load, at 446M and on an earlier build | | | The seven with whole disks were ready after 19 to 20 s |
