@@ -9,15 +9,16 @@ import io.snaproll.schema.Grant;
 import io.snaproll.schema.Measure;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaException;
-import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
 import io.snaproll.schema.ViewDeclaration;
 import io.snaproll.schema.ViewDefect;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +35,10 @@ class RandomDdlTest {
   private final List<String> steps = new ArrayList<>();
   private final Map<Integer, Integer> numbersByViewId = new HashMap<>();
   private final Map<Integer, List<String>> columnNamesByNumber = new HashMap<>();
+
+  /** The lineages in which some definition has read products. */
+  private final Set<Integer> productLineageNumbers = new HashSet<>();
+
   private Random random = new Random(0);
   private DdlModel model = new DdlModel(random);
   private SchemaLog log = new SchemaLog(DdlModel.SCHEMA);
@@ -136,6 +141,10 @@ class RandomDdlTest {
 
   private void checkViews() {
     Schema schema = log.getSchema();
+    listPresentViews().stream()
+        .filter(RandomDdlTest::readsProducts)
+        .forEach(
+            view -> productLineageNumbers.add(getDefinition(view.declaration()).lineageNumber()));
     Map<Integer, Definition> namedByLineage = new HashMap<>();
     for (View view : schema.namedViews()) {
       Definition definition = getDefinition(view.declaration());
@@ -173,6 +182,10 @@ class RandomDdlTest {
     }
   }
 
+  private static boolean readsProducts(View view) {
+    return view.tables().stream().anyMatch(table -> table.name().equals("products"));
+  }
+
   /** No token reads a view whose products have its dimension, or the key of a table that has it. */
   private void checkIsolation(Schema schema, View view) {
     assertThat(view.isIsolatedBy("seller_id") || view.isIsolatedBy("region"))
@@ -182,8 +195,6 @@ class RandomDdlTest {
     if (defect != null && defect.kind() != ViewDefect.Kind.LOST_ISOLATION) {
       return;
     }
-    Table products = schema.tables().get(1);
-    boolean readsProducts = view.tables().stream().anyMatch(table -> table.id() == products.id());
     Map.of("seller_id", List.of("seller_id", "listing_id"), "region", List.of("region"))
         .forEach(
             (dimension, columns) -> {
@@ -191,11 +202,12 @@ class RandomDdlTest {
                   version ->
                       columns.stream()
                           .anyMatch(name -> version.tables().get(1).findColumnIndex(name) >= 0);
-              boolean isExposed = readsProducts && hasTie.test(schema);
+              boolean isExposed = readsProducts(view) && hasTie.test(schema);
               // A former tie, or one through offers, closes a dimension until the next GRANT.
               boolean mayBeClosed =
-                  log.catalog.getVersions().schemas().stream()
-                      .anyMatch(hasTie.or(version -> version.tables().size() > 4));
+                  productLineageNumbers.contains(getDefinition(view.declaration()).lineageNumber())
+                      && log.catalog.getVersions().schemas().stream()
+                          .anyMatch(hasTie.or(version -> version.tables().size() > 4));
               if (view.isIsolatedBy(dimension) && (isExposed || !mayBeClosed)) {
                 assertThat(schema.permitsSellerRead(view, dimension))
                     .as("a read of %s by %s", view, dimension)

@@ -67,6 +67,7 @@ class MaintenanceBudgetTest {
     otherCoreCount = 2;
 
     assertThat(runTask(6_000)).isLessThan(10_000);
+    assertThat(budget.getCoreCount()).isEqualTo(1);
   }
 
   /** Writes take three of the four processors, which leaves all scans half of one. */

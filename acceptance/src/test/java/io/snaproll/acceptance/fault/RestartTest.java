@@ -56,8 +56,7 @@ class RestartTest {
           () -> {
             commitAndCheckOrder(node);
             String log = node.readLog().substring(logOffset);
-            return log.contains("Copying the last of the mapped shards")
-                && log.contains("Warmed up");
+            return log.contains("Copied the mapped shards") && log.contains("Warmed up");
           });
       assertThat(node.readLog()).containsPattern("\"answered_count\":\\d+,\"refused_count\":0");
 

@@ -93,6 +93,7 @@ public final class ShardReplicator implements ShardReplay.Listener {
 
   private boolean replayPublished;
   private boolean restoring;
+  private boolean copying;
 
   /** The served shards have been current since the node last served none. */
   private boolean hasCaughtUp;
@@ -318,10 +319,11 @@ public final class ShardReplicator implements ShardReplay.Listener {
     }
     uncopiedShardIds.and(served.shardIds());
     if (!uncopiedShardIds.isEmpty()) {
+      copying = true;
       current.loadNextShard(uncopiedShardIds);
-      if (uncopiedShardIds.isEmpty()) {
-        LOG.info("Copying the last of the mapped shards to the heap");
-      }
+    } else if (copying && current.getLoadingShardId() < 0) {
+      copying = false;
+      LOG.info("Copied the mapped shards to the heap");
     }
   }
 
