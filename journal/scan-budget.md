@@ -77,3 +77,8 @@ One node with 5M events, 20,000 events/s, 5,000 tiles/s and 8 analysts, one run 
 - **Other processes.** The budget counts only the node's own threads. Where others took the idle cores, a safepoint waited up to 196 ms beside a flood, presumably for a low-priority thread.
   In the only run of the final version, others took 44 to 64% of the node's cores, and commits needed 2.7 s without a flood. Beside all four they needed 6.7 s, at a page p99 of 289 ms, with allocation stalls even at 4 GiB; 2 of 65 scans reached their timeout.
 - An export sends nothing before it has read all its rows, so a client with a short timeout discards that work.
+
+## On three machines
+
+**Question.** Do commits still stall beside floods at 80M events when each node has its own disk and processors? One machine cannot say, because its nodes, the lake and the exports' files share one disk.
+The smallest cluster for that has the deployment guide's three machines, three for MinIO and one for the generator. That is also where [release 4 lost a third of its events](large-history.md#release-4).
