@@ -40,10 +40,10 @@ final class SchemaCommand extends BaseCommand {
       return 0;
     }
     String ddl = LakeSettings.readSchemaFile("--apply", changeFile);
-    int baseVersion = client.fetchSchema().version();
-    SchemaState changed = client.changeSchema(baseVersion, ddl);
+    NodeClient.AppliedChange applied = client.changeSchema(ddl);
+    SchemaState changed = applied.schema();
     changed.warnings().forEach(warning -> getErr().println("warning: " + warning));
-    int version = baseVersion + 1;
+    int version = applied.version();
     getOut()
         .printf(
             "schema version %d is in effect from snapshot %d%n",

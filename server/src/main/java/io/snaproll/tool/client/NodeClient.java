@@ -123,7 +123,12 @@ public final class NodeClient {
         @Nullable ViewState replacement) {}
 
     /** The DDL that leads to {@code version}. */
-    public record Change(int version, long snapshotId, String ddl) {}
+    public record Change(int version, long snapshotId, String ddl) {
+      /** The cluster describes its own changes in a comment. */
+      boolean hasStatement() {
+        return !ddl.lines().allMatch(line -> line.startsWith("--"));
+      }
+    }
   }
 
   /** A 409 response, with which a node refuses a read that covers an overflow or a failed join. */
@@ -202,10 +207,31 @@ public final class NodeClient {
         .lines();
   }
 
-  public SchemaState changeSchema(int baseVersion, String ddl)
-      throws IOException, InterruptedException {
-    return callJson(
-        "POST", "/v1/schema", Map.of("base_version", baseVersion, "ddl", ddl), SchemaState.class);
+  /** {@code version} is that of the change, and {@code schema} may have later ones. */
+  public record AppliedChange(int version, SchemaState schema) {}
+
+  /**
+   * Applies {@code ddl} once. It is sent again if only the cluster's own changes, such as the end
+   * of a replacement, have taken its version.
+   */
+  public AppliedChange changeSchema(String ddl) throws IOException, InterruptedException {
+    int baseVersion = fetchSchema().version();
+    while (true) {
+      try {
+        Map<String, Object> request = Map.of("base_version", baseVersion, "ddl", ddl);
+        return new AppliedChange(
+            baseVersion + 1, callJson("POST", "/v1/schema", request, SchemaState.class));
+      } catch (ConflictException e) {
+        SchemaState schema = fetchSchema();
+        if (schema.version() <= baseVersion
+            || schema.changes().stream()
+                .skip(baseVersion + 1L)
+                .anyMatch(SchemaState.Change::hasStatement)) {
+          throw e;
+        }
+        baseVersion = schema.version();
+      }
+    }
   }
 
   public Drain startDrain(String nodeId) throws IOException, InterruptedException {
