@@ -82,3 +82,20 @@ One node with 5M events, 20,000 events/s, 5,000 tiles/s and 8 analysts, one run 
 
 **Question.** Do commits still stall beside floods at 80M events when each node has its own disk and processors? One machine cannot say, because its nodes, the lake and the exports' files share one disk.
 The smallest cluster for that has the deployment guide's three machines, three for MinIO and one for the generator. That is also where [release 4 lost a third of its events](large-history.md#release-4).
+
+**Answer: they stall, and the peak did not hold there.** One run at 3c9425fd's code, with `--url`, `--warm-up 120s --duration 60s` and heaps of 8 GiB. The steps ran in this order on one growing lake. The final state equalled the model in 47,650,450 groups.
+
+| flood | tiles refused; failed, of 1,200,000 | events/s | commits/s | visible p99, s | taken by the host, %: of the nodes; of the generator |
+| --- | --- | --- | --- | --- | --- |
+| None | 431; 290,613 | 84,203 | 7.1 | 15.7 | Up to 42; 53 |
+| Scans | 1,740; 223,505 | 83,392 | 2.9 | 19.1 | Up to 41; 52 to 56 |
+| Exports | 25; 178,932 | 85,401 | 5.7 | 16.5 | Up to 13; 16 to 53 |
+| SQL | 3,187; 24,737 | 85,797 | 1.7 | 12.7 | Up to 13; not read |
+| All four | 9,061; 4 | 73,909 | 1.4 | 13.1 | Up to 12; not read |
+| Short scans | 1,954; 0 | 71,598 | 1.6 | 22.7 | Up to 29; not read |
+
+**The host spoiled the first three steps, but does not explain the last three.** There the generator's lag was at most 27 ms at p99, the leader never changed, and no node had an allocation stall. The warm-up, without a flood, had a visible p99 of 2 to 5 s in its second minute.
+
+The cause was not established, and no step without a flood ran at the end. The buckets took 0.6 to 0.8 cores of a node in the first step, and 1.0 to 1.6 while they caught up after the last, beside 0.4 to 0.8 for scans.
+By then a node had 10 GB of indexes and segments for 6 GB of page cache, and had read 13 GB from its disk. So the likeliest cause is that the buckets wait for the disk, while the budget sees idle processors and gives them to scans, which evict more of the index.
+A budget that also falls with the lag of the views would test that. [With separate roles](beyond-memory.md) and no flood, eight such machines held the peak on 600M events.
